@@ -123,7 +123,10 @@ impl State {
                     let arrived = self.clock.time_of(arrived);
                     self.handle(ClientInput::Datagram { from, bytes, stride, arrived })
                 }
-                Arrival::Removed(_) | Arrival::AddressTaken(_) => {}
+                Arrival::Shown(_)
+                | Arrival::Removed(_)
+                | Arrival::AddressTaken(_)
+                | Arrival::Expired(_) => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.connecting

@@ -17,11 +17,14 @@ mod deletion;
 mod event_loop;
 mod files;
 mod recency;
+mod tokens;
 
 pub use datasets::{Fetched, Leftovers, OnDisk};
+pub use selvedge_access::Listed as ListedToken;
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
 pub use selvedge_role::Control;
 pub use selvedge_role::listing::{Listed, Selection};
+pub use selvedge_types::token::Grant;
 
 use anyhow::{Result, bail, ensure};
 use event_loop::{Connecting, State};

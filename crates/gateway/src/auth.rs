@@ -1,43 +1,74 @@
 //! Tokens on requests.
 
+use crate::Gateway;
 use crate::error::Error;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use hyper::{Method, StatusCode, header::AUTHORIZATION, http::request::Parts};
-use selvedge_live::TokenDigests;
+use selvedge_access::{Need, authorise};
+use selvedge_live::{PeerHandle, named};
 use selvedge_types::net::Access;
+use selvedge_types::operation::{Done, Failure, Operation};
+use selvedge_types::token::Principal;
+use std::borrow::Cow;
 
 /// What a request's token allows.
-#[derive(Clone, Copy)]
-pub struct Granted(Access);
+pub struct Granted(Principal);
+
+fn unauthorized(cause: impl ToString) -> Error {
+    Error::new(StatusCode::UNAUTHORIZED, "unauthorized", cause)
+}
+
+fn token_of(request: &Parts) -> Option<Cow<'_, str>> {
+    let (scheme, value) = request.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(value.trim().into());
+    }
+    // A browser sends its saved password on any site's behalf, so that may only look.
+    let only_looks = matches!(request.method, Method::GET | Method::HEAD);
+    (scheme.eq_ignore_ascii_case("basic") && only_looks).then(|| {
+        let login = STANDARD.decode(value.trim()).unwrap_or_default();
+        String::from_utf8_lossy(&login).rsplit(':').next().unwrap_or_default().to_owned().into()
+    })
+}
 
 impl Granted {
     /// Checks the token of `request`.
-    pub fn to(request: &Parts, tokens: &TokenDigests) -> Result<Granted, Error> {
-        let refusal = |cause| Error::new(StatusCode::UNAUTHORIZED, "unauthorized", cause);
-        let header = request.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let access = match header.and_then(|value| value.split_once(' ')) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-                tokens.access(token.trim().as_bytes())
-            }
-            // A browser sends its saved password on any site's behalf, so that may only look.
-            Some((scheme, login))
-                if scheme.eq_ignore_ascii_case("basic")
-                    && matches!(request.method, Method::GET | Method::HEAD) =>
-            {
-                let login = STANDARD.decode(login.trim()).unwrap_or_default();
-                login.rsplit(|&byte| byte == b':').next().and_then(|token| tokens.access(token))
-            }
-            _ => return Err(refusal("send the header Authorization: Bearer TOKEN")),
+    pub async fn to(request: &Parts, gateway: &Gateway) -> Result<Granted, Error> {
+        let token = token_of(request);
+        let token =
+            token.ok_or_else(|| unauthorized("send the header Authorization: Bearer TOKEN"))?;
+        let Some(id) = named::id_of(&token) else {
+            let access = gateway.tokens.borrow().access(token.as_bytes());
+            let access =
+                access.ok_or_else(|| unauthorized("the token is not one of this fabric's"))?;
+            return Ok(Granted(Principal::new(access, |_| None)));
         };
-        access.map(Granted).ok_or_else(|| refusal("the token is not one of this fabric's"))
+        match gateway.peer.execute(Operation::Identify(id)).await {
+            Ok(Done::Report(grant)) => {
+                let grant = serde_json::from_slice(&grant).expect("this process wrote it");
+                Ok(Granted(Principal::Named(id, grant)))
+            }
+            Ok(other) => unreachable!("a token's check ended with {other:?}"),
+            Err(Failure::Forbidden(cause)) => Err(unauthorized(cause)),
+            Err(failure) => Err(failure.into()),
+        }
     }
 
-    /// Refuses unless the token allows `needed`.
-    pub fn require(self, needed: Access) -> Result<(), Error> {
-        if self.0 >= needed {
-            return Ok(());
-        }
-        let cause = format!("this needs the {needed:?} token, and the {:?} token was sent", self.0);
-        Err(Error::new(StatusCode::FORBIDDEN, "forbidden", cause.to_lowercase()))
+    /// What anybody may ask for. Its user sees to it that only public data is shown.
+    pub const STRANGER: Granted = Granted(Principal::Reader);
+
+    /// What the token proves.
+    pub fn access(&self) -> Access {
+        self.0.access()
+    }
+
+    /// Refuses unless the token has what is needed.
+    pub fn allow(&self, need: Need) -> Result<(), Error> {
+        Ok(authorise(&self.0, need).map_err(Failure::Forbidden)?)
+    }
+
+    /// The peer, as the caller for this client. Holders and owners judge its requests again.
+    pub fn caller(&self, gateway: &Gateway) -> PeerHandle {
+        gateway.caller().on_behalf(self.access())
     }
 }

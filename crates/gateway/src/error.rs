@@ -170,6 +170,7 @@ impl From<RoleError> for Error {
             RoleError::TooLarge(cause) => return Error::too_large(cause),
             RoleError::Crashed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "role_failed"),
             RoleError::Suspended(cause) => return Error::needs_operator(cause),
+            RoleError::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             RoleError::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
         };
         Error::new(status, code, error)

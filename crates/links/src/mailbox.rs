@@ -1,5 +1,6 @@
 //! How other tasks reach the task that owns a core.
 
+use selvedge_types::net::Access;
 use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::{Duration, OpId, Table};
@@ -48,23 +49,36 @@ pub enum Command<S> {
 }
 
 /// The sending side, for any task or thread.
-pub struct Handle<S>(mpsc::Sender<Mail<S>>, Option<Patron>);
+pub struct Handle<S>(mpsc::Sender<Mail<S>>, Option<Patron>, Option<Access>);
 
 impl<S> Clone for Handle<S> {
     fn clone(&self) -> Self {
-        Handle(self.0.clone(), self.1)
+        Handle(self.0.clone(), self.1, self.2)
     }
 }
 
 impl<S> Handle<S> {
     /// A clone whose operations count as `patron`'s, when some must wait or be refused.
     pub fn for_patron(&self, patron: Patron) -> Handle<S> {
-        Handle(self.0.clone(), Some(patron))
+        Handle(self.0.clone(), Some(patron), self.2)
+    }
+
+    /// A clone whose operations are for a client that has proved `access`.
+    pub fn on_behalf(self, access: Access) -> Handle<S> {
+        Handle(self.0, self.1, Some(access))
     }
 
     /// Starts `operation`, and calls `done` once with its outcome. `done` runs on the event loop,
     /// so it must not block.
     pub fn submit_with(&self, operation: Operation, done: impl FnOnce(Outcome) + Send + 'static) {
+        let operation = match (self.2, operation) {
+            (
+                Some(access),
+                it @ (Operation::Call { .. } | Operation::LateCall { .. } | Operation::Query(_)),
+            )
+            | (Some(access @ Access::Named(_)), it) => Operation::OnBehalf(access, it.into()),
+            (_, operation) => operation,
+        };
         let cause = match self.0.try_reserve() {
             Ok(room) => {
                 return room.send(Mail::Submit(operation, self.1, Reply(Some(Box::new(done)))));
@@ -108,7 +122,7 @@ impl<S> Mailbox<S> {
     /// Both sides.
     pub fn new() -> (Handle<S>, Mailbox<S>) {
         let (sender, mail) = mpsc::channel(CAPACITY);
-        (Handle(sender, None), Mailbox { mail, waiting: Table::default(), last: OpId(0) })
+        (Handle(sender, None, None), Mailbox { mail, waiting: Table::default(), last: OpId(0) })
     }
 
     /// The next command, or `None` with the task's waker registered.

@@ -29,9 +29,9 @@ pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
 pub use restored::{mark_for_take_over, mark_restored};
 pub use selvedge_links::{
-    Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults,
-    TokenDigests, Traffic, delivery, is_half_full, listen, parse_secret, random, runs_at, silence,
-    unanswered_for,
+    Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, HostTerms, Limits, PeerFaults,
+    Terms, TokenDigests, Traffic, delivery, is_half_full, listen, named, parse_secret, random,
+    runs_at, silence, unanswered_for,
 };
 pub use vacated::mark_vacated;
 pub use watchdog::{carry_over, start_again};

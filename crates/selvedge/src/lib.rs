@@ -39,9 +39,9 @@ pub use selvedge_dataset as dataset;
 #[doc(hidden)]
 pub use selvedge_role::__private;
 pub use selvedge_role::{
-    Admission, Appended, Call, CallError, Closed, Context, Entries, Error, FenceRecord, Flow,
-    Foreign, Json, Kept, Key, List, ListRef, Map, Page, Pending, Registry, Resource, Rest, Result,
-    Role, Stored, Value, ensure, limits, reject, role, stored,
+    Admission, Appended, Call, CallError, Caller, Closed, Context, Entries, Error, FenceRecord,
+    Flow, Foreign, Json, Kept, Key, List, ListRef, Map, Page, Pending, Registry, Resource, Rest,
+    Result, Role, Stored, Value, ensure, limits, reject, role, stored,
 };
 pub use selvedge_sim as sim;
 pub use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, OutsideEffect};

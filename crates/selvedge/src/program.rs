@@ -3,6 +3,7 @@
 use crate::cli::Output;
 use crate::commands::Cli;
 use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Subcommand};
+use selvedge_access::Directory;
 use selvedge_dataset::Catalog;
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_sim::{Simulator, Workload};
@@ -24,9 +25,12 @@ pub struct Program {
 }
 
 impl Program {
-    /// The stock program, which has the role kinds `list` and `dataset-catalog`.
+    /// The stock program, which has the role kinds `list`, `dataset-catalog` and `token-directory`.
     pub fn new() -> Program {
-        let registry = Registry::stock().with_role::<Catalog>().with_guard(catch_panic);
+        let registry = Registry::stock()
+            .with_role::<Catalog>()
+            .with_role::<Directory>()
+            .with_guard(catch_panic);
         Program { simulator: Simulator::new(registry.clone()), registry }
     }
 

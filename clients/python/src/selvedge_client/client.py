@@ -106,7 +106,9 @@ class Client:
         if key is not None and not key.startswith(SERIES):
             body = json.dumps(json.loads(body), sort_keys=True).encode()
         path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
-        is_stamped = method.startswith("$") or role.startswith("dataset-catalog/")
+        is_stamped = method.startswith("$") or role.startswith(
+            ("dataset-catalog/", "token-directory/")
+        )
         with self._keys.next() if key is None else nullcontext(key) as sent:
             try:
                 return self._transport.request(

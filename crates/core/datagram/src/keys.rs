@@ -23,7 +23,8 @@ pub trait Keyring: Send + Sync {
     /// What the token with this public key allows, for as long as it is one of the fabric's.
     fn access(&self, token: &[u8; 32]) -> Option<Access>;
 
-    /// The keys shared with the bearer of `pass`, if such a token has signed it.
+    /// The keys shared with the bearer of `pass`, if its token has signed it. One that is not
+    /// the fabric's own is taken for a named token, which the caller must know.
     fn admit(&self, pass: &Pass, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>>;
 
     /// A number that nobody can foretell.

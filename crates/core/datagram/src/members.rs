@@ -2,8 +2,10 @@
 
 use super::pass::{Rebuff, Visit};
 use super::{Bearer, Keyring, Party, Session};
+use alloc::collections::BTreeSet;
 use alloc::{collections::VecDeque, sync::Arc};
 use selvedge_types::net::Access;
+use selvedge_types::token::TokenId;
 use selvedge_types::{Duration, PeerId, Table, Time, ViewVersion};
 use selvedge_view::View;
 
@@ -33,7 +35,9 @@ pub enum Keys {
 #[derive(Clone, Default)]
 pub struct Members {
     pub keyring: Option<Arc<dyn Keyring>>,
-    /// A client has this instead.
+    /// The named tokens whose passes it takes. Their rights are checked with each request.
+    pub named: BTreeSet<TokenId>,
+    /// A client has this instead of a keyring.
     pub bearer: Option<Arc<dyn Bearer>>,
     /// The serial and the stamp of its next visit.
     pub serial: u32,
@@ -81,7 +85,8 @@ impl Members {
 
     /// What the token with this public key allows, while this process is a member.
     pub fn access(&self, token: &[u8; 32]) -> Option<Access> {
-        self.me.and(self.keyring.as_ref())?.access(token)
+        let named = || Some(TokenId::of(token)).filter(|it| self.named.contains(it));
+        self.me.and(self.keyring.as_ref())?.access(token).or_else(|| named().map(Access::Named))
     }
 
     /// This member's end of a visit.

@@ -11,8 +11,10 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::string::{String, ToString};
 use alloc::{format, vec::Vec};
 use selvedge_role::{Call, Stored, reject, stored};
+use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::Refusal;
+use selvedge_types::token::TokenId;
 use selvedge_types::{Bytes, Fence, Hash, OpId, PinId};
 
 /// The most requests at once, and how many of them may be about pages or bodies.
@@ -99,6 +101,8 @@ struct Tree {
     pin: Option<PinId>,
     /// Its number and what it is recorded to add, unless it is the new one.
     kept: Option<(u64, u64)>,
+    /// The named token that pays for its pin.
+    payer: Option<TokenId>,
 }
 
 /// One pass over some trees of a dataset, from the oldest.
@@ -186,6 +190,11 @@ impl Audit {
         let (work, name) = (&mut self.work, &self.scope.name);
         // Only a role's writes may use the room that holders keep for freeing.
         let fence = || self.scope.carry.map(|_| self.fence.clone());
+        let payer = self.scope.carry.and(self.tree).and_then(|it| it.payer);
+        let paid = |write: Operation| match payer {
+            Some(token) => Operation::OnBehalf(Access::Named(token), write.into()),
+            None => write,
+        };
         while self.fault.is_none()
             && work.running.len() + work.failed.len() < WINDOW
             && let Some(step) =
@@ -195,9 +204,11 @@ impl Audit {
                 Step::List(after) => question(Catalog::of(name).versions(name.clone(), after)),
                 Step::Recheck(it) => question(Catalog::of(name).resolve(name.clone(), Some(it))),
                 Step::Chunk(Child { hash, .. }, stage) => match stage {
-                    Stage::Pin(pin) => Operation::Keep { hash, pin, fence: fence() },
+                    Stage::Pin(pin) => paid(Operation::Keep { hash, pin, fence: fence() }),
                     Stage::Open | Stage::Fetch(_) => Operation::GetHeld(hash),
-                    Stage::Store(pin, bytes) => Operation::PutPinned { bytes, pin, fence: fence() },
+                    Stage::Store(pin, bytes) => {
+                        paid(Operation::PutPinned { bytes, pin, fence: fence() })
+                    }
                 },
             });
             work.bodies += usize::from(step.is_heavy());
@@ -276,8 +287,9 @@ impl Audit {
 
     fn on_listed(&mut self, versions: Vec<Version>) {
         for it in versions.iter().filter(|it| it.number <= self.scope.last) {
-            let kept = Some((it.number, it.added));
-            self.trees.push_back(Tree { root: it.root.hash, pin: self.scope.carry, kept });
+            let (kept, payer) =
+                (Some((it.number, it.added)), it.publisher.and_then(|it| it.token()));
+            self.trees.push_back(Tree { root: it.root.hash, pin: self.scope.carry, kept, payer });
             self.count.versions += 1;
         }
         if let Some(last) = versions.get(PAGE - 1).filter(|it| it.number < self.scope.last) {
@@ -306,7 +318,7 @@ impl Audit {
                 }
                 _ => {}
             }
-            let new = self.scope.new.map(|(root, pin)| Tree { root, pin, kept: None });
+            let new = self.scope.new.map(|(root, pin)| Tree { root, pin, kept: None, payer: None });
             let before = core::mem::replace(&mut self.tree, self.trees.pop_front().or(new));
             let Some(tree) = self.tree else { return };
             if before.is_some_and(|it| it.pin != tree.pin) {

@@ -48,6 +48,7 @@ impl Serialize for Described<'_, Entry> {
 fn describe<M: SerializeMap>(version: &Version, mut map: M) -> Result<M::Ok, M::Error> {
     map.serialize_entry("version", &version.number)?;
     map.serialize_entry("published_ms", &version.published_ms)?;
+    map.serialize_entry("publisher", &version.publisher.as_ref().map(|it| it.name()))?;
     map.serialize_entry("files", &version.root.totals.files)?;
     map.serialize_entry("bytes", &version.root.totals.bytes)?;
     map.serialize_entry("added_bytes", &version.added)?;

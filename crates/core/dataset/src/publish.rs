@@ -27,6 +27,9 @@ const COMMITS: usize = 6;
 /// How often it asks whether the commit of a large tree has ended.
 const LOOK: Duration = Duration::from_millis(500);
 
+/// How often a publisher whose quota is full asks whether its chunks have been freed.
+const FREEING_LOOKS: usize = 8;
+
 /// A tree to publish.
 pub trait Source {
     /// The most chunks that the holders are being asked about.
@@ -227,6 +230,10 @@ impl<S: Store> Datasets<S> {
                     abandon(0).and_then(|()| self.0.call(catalog.replace_pin(pin))).await;
                 return replaced.err().unwrap_or_else(|| refused(format!("{cause}{TRY_AGAIN}")));
             }
+            // What it has stored would keep its quota full.
+            Error::Fabric(Failure::Forbidden(_)) if added > 0 => {
+                drop(self.free_draft(draft, added).await)
+            }
             // The lease ends by itself, and another call would only make the caller wait.
             Error::Fabric(Failure::Unknown(_)) => {}
             // Its sender may commit it again, from the newest revision.
@@ -240,6 +247,22 @@ impl<S: Store> Datasets<S> {
             _ => drop(abandon(0).await),
         }
         error
+    }
+
+    /// Ends a draft, and waits a little for its chunks to be freed.
+    async fn free_draft(&self, Draft { name, id, .. }: &Draft, added: u64) -> Result {
+        let catalog = Catalog::of(name);
+        self.0.call(catalog.abandon(name.clone(), *id, added)).await?;
+        self.0.call(catalog.free_now()).await?;
+        for _ in 0..FREEING_LOOKS {
+            let is_freeing = self.0.call(catalog.is_freeing()).await?;
+            // A view follows the walk's end.
+            self.0.wait(LOOK).await?;
+            if !is_freeing {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a commit with what it has found of the tree.

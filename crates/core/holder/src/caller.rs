@@ -1,7 +1,7 @@
 //! The sender of a request, and how it is answered.
 
 use selvedge_types::dating::{self, Stamp};
-use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::net::{Access, Endpoint, Lane};
 use selvedge_types::request::{Answer, ReadPart, Refusal, Response};
 use selvedge_types::{Cx, OpId, Time, ViewVersion};
 
@@ -16,12 +16,19 @@ pub struct Caller {
     pub part: Option<(ReadPart, Time)>,
     /// If the way to it has a budget, how many milliseconds of chunks were ahead when it asked.
     pub backlog_ms: Option<u16>,
+    /// What it has proved, or the client that it asks for.
+    pub access: Access,
 }
 
 impl Caller {
-    /// One that wants no part of a chunk.
+    /// A peer that wants no part of a chunk.
     pub fn new(to: Endpoint, op: OpId) -> Caller {
-        Caller { to, op, part: None, backlog_ms: None }
+        Caller { to, op, part: None, backlog_ms: None, access: Access::Peer }
+    }
+
+    /// What a request that is passed on for it must say.
+    pub fn behalf(self) -> Option<Access> {
+        Some(self.access).filter(|&it| it != Access::Peer)
     }
 
     /// Sends the response to its request.

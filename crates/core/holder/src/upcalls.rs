@@ -1,6 +1,7 @@
 //! What passes between the data plane's machines and the rest of the peer.
 
 use alloc::vec::Vec;
+use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, OpId, PeerId, PinId, SlotId, Time};
 use selvedge_view::MemberRequest;
@@ -24,6 +25,8 @@ pub struct Spread {
     pub pin: PinId,
     /// The writer, if it is a peer.
     pub writer: Option<PeerId>,
+    /// The client that it is stored for.
+    pub behalf: Option<Access>,
 }
 
 /// What the data plane wants of membership and the router.

@@ -118,6 +118,10 @@ impl Presence {
         let member = self.member(view);
         let is_mine = member.is_some_and(|member| member.incarnation == Some(self.incarnation));
         self.is_listed = is_mine && member.is_some_and(|member| member.is_listed());
+        if view.is_revoked(name) && !is_mine {
+            return Err(self.removal());
+        }
+        self.was_removed |= view.is_revoked(name);
         let Some(member) = member else { return Ok(()) };
         self.has_restarted |= !is_mine && member.incarnation.is_some();
         // One that helped to decide its own removal stays until another has that view on disk.
@@ -146,7 +150,9 @@ impl Presence {
     /// Whether `view` shows that this process has stopped or left.
     pub fn is_released(&self, view: &View) -> bool {
         self.member(view).is_some_and(|member| {
-            !member.is_listed() || (self.is_listed && member.stop_token.is_some())
+            !member.is_listed()
+                || member.is_revoked()
+                || (self.is_listed && member.stop_token.is_some())
         })
     }
 

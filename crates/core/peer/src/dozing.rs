@@ -5,8 +5,10 @@
 
 use crate::data_plane::DataPlane;
 use core::ops::{Deref, DerefMut};
+use selvedge_access::{Leases, Meter};
 use selvedge_chunks::Notice;
 use selvedge_holder::caller::Caller;
+use selvedge_holder::local_store::Unpaid;
 use selvedge_holder::replication::{ReplicationMessage, Step};
 use selvedge_holder::upcalls::Upcalls;
 use selvedge_repair::health::HealthMessage;
@@ -92,6 +94,11 @@ impl Dozing {
     /// What it asks of the rest of the peer, to be taken.
     pub fn upcalls(&mut self) -> &mut Upcalls {
         &mut self.plane.upcalls
+    }
+
+    /// What it knows of tokens. The peer keeps their timers.
+    pub fn tokens(&mut self) -> (&mut Leases, &mut Meter<Unpaid>) {
+        (&mut self.plane.store.leases, &mut self.plane.store.meter)
     }
 
     /// Whether none of `roles` may be on a shelf. Otherwise those shelves are read.

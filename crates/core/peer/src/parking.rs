@@ -41,6 +41,13 @@ impl Parking {
         core::mem::take(self).arrivals
     }
 
+    /// The same for some of them.
+    pub fn take_if(&mut self, is_wanted: impl Fn(&Arrival) -> bool) -> VecDeque<Arrival> {
+        let (wanted, rest): (VecDeque<_>, _) = self.take_all().into_iter().partition(is_wanted);
+        rest.into_iter().for_each(|arrival| self.park(arrival));
+        wanted
+    }
+
     pub fn take_overdue(&mut self, now: Time) -> Option<Arrival> {
         let arrival = self.arrivals.pop_front_if(|arrival| arrival.until <= now)?;
         self.bytes -= arrival.frame.size() + OVERHEAD;

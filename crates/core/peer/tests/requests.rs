@@ -57,7 +57,8 @@ fn a_forwarder_does_not_lend_its_access_to_a_caller() {
     let head = Frame::new(Sender::default(), &request, Bytes::new()).head;
     let to = Endpoint::Peer(([127, 0, 0, 1], 7001).into());
     let forward = Forward { leg: Leg::ToTrunk, ..Forward::new(to, to, Lane::Data, head) };
-    assert_eq!(answer_to(&PathMessage::Forward(forward), 0), Response::Refused(Refusal::Forbidden));
+    let answer = answer_to(&PathMessage::Forward(forward), 0);
+    assert!(matches!(answer, Response::Refused(Refusal::Forbidden(_))), "{answer:?}");
 }
 
 #[test]

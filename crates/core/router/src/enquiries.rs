@@ -25,7 +25,7 @@ impl Enquiries {
         let (op, _) = self.0.remove(&answer.op.number())?;
         let outcome = match answer.response {
             Response::Report => Ok(Done::Report(body.clone())),
-            Response::Refused(Refusal::Forbidden) => {
+            Response::Refused(Refusal::Forbidden(_)) => {
                 Err(Failure::Forbidden("this takes the admin's token".into()))
             }
             _ => Err(Failure::Unknown("the peer has no report".into())),

@@ -158,7 +158,7 @@ impl Uploads {
         pin: PinId,
     ) {
         let op = upcalls.new_op();
-        upcalls.spreads.push(Spread { op, chunk, pin, writer });
+        upcalls.spreads.push(Spread { op, chunk, pin, writer, behalf: caller.behalf() });
         self.spreading.insert(op, (caller, Time(0)));
     }
 

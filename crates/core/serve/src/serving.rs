@@ -10,7 +10,7 @@ use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Gated, LocalStore, Pinned};
 use selvedge_holder::upcalls::QuorumCheck;
 use selvedge_load::admission::{Place, ReadQueue};
-use selvedge_types::request::{Answer, Hints, Refusal, Response};
+use selvedge_types::request::{Answer, Hints, Refusal, RequestKind, Response};
 use selvedge_types::{
     Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, Time, ViewVersion,
 };
@@ -187,6 +187,18 @@ impl Serving {
             None if fence.is_some() => {}
             None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
             Some(_) => {}
+        }
+        if let Some(payer) = store.payer(caller) {
+            let costs = store.cost_of_put(cx, &hash, pin, body.as_ref());
+            let kind = RequestKind::Put { hash, pin, fence: None, has_body: body.is_some() };
+            // A catalog must be able to carry what a token has published.
+            if fence.is_some() {
+                store.meter.charge(cx.now, payer, costs);
+            } else if !store
+                .pay(cx, (caller, payer), costs, || (kind, body.clone().unwrap_or_default()))
+            {
+                return Ok(());
+            }
         }
         fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
         let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;

@@ -13,7 +13,7 @@ pub enum Severity {
     Warning,
 }
 
-/// Something that happened. An adapter must act only on `Stopped` and `Fatal`.
+/// Something that happened. An adapter must act only on `TokenRefused`, `Stopped` and `Fatal`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 #[allow(missing_docs)]
 pub enum Event {
@@ -32,6 +32,8 @@ pub enum Event {
     Polled { op: OpId, role: RoleId, epoch: ViewVersion, record: Pos },
     /// An owner ran this method, and logged these bytes for its turn. Only with marks on.
     Ran { role: RoleId, method: crate::SmolStr, writes: crate::Bytes },
+    /// The links of clients with this token are to be closed.
+    TokenRefused { token: crate::token::TokenId, cause: String },
     /// A rare path was reached. Only with marks on.
     Mark(&'static str),
     /// A line for the log.

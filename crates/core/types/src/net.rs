@@ -44,6 +44,8 @@ pub enum Endpoint {
 /// What the other end proved when the link opened. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Access {
+    /// Has the secret of this named token, if there is one. That includes no level.
+    Named(crate::token::TokenId),
     /// May read chunks, roles and views.
     Read,
     /// May also store chunks and call roles.

@@ -1,7 +1,8 @@
 //! What a user asks of a fabric, and how it can end.
 
+use crate::net::Access;
 use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion};
-use alloc::{string::String, vec::Vec};
+use alloc::{boxed::Box, string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -97,6 +98,25 @@ pub enum Order {
         /// The view that the operator saw. What is listed later stays.
         seen: ViewVersion,
     },
+    /// Shut every peer of a host out for good, whether or not it has joined, and repair what it held.
+    Revoke {
+        /// The name that its credentials were issued for.
+        host: SmolStr,
+        /// How it is known that the host has no only copy. A caller gives the default.
+        assurance: Assurance,
+    },
+}
+
+/// What an [`Order::Revoke`] rests on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Assurance {
+    /// The holders must vouch for their copies after the order was given.
+    #[default]
+    Wanted,
+    /// They have, in this view or later ones.
+    Given(ViewVersion),
+    /// The operator does without it.
+    Waived,
 }
 
 impl Order {
@@ -169,9 +189,29 @@ pub enum Operation {
     ConfirmView,
     /// Like `GetHeld`, but it also reads a takedown's record of a file's parts, for an admin.
     GetGuarded(Hash),
+    /// Has a peer check a named token that it was shown. The report is its grant.
+    Identify(crate::token::TokenId),
+    /// A peer does this for a client that has proved so much. Others judge it as that client's.
+    OnBehalf(Access, Box<Operation>),
 }
 
 impl Operation {
+    /// Whom it is done for, if not for its caller, and what is done.
+    pub fn split(self) -> (Option<Access>, Operation) {
+        match self {
+            Operation::OnBehalf(access, operation) => (Some(access), operation.split().1),
+            operation => (None, operation),
+        }
+    }
+
+    /// What is done, for whomever.
+    pub fn deed_mut(&mut self) -> &mut Operation {
+        match self {
+            Operation::OnBehalf(_, operation) => operation.deed_mut(),
+            operation => operation,
+        }
+    }
+
     /// A person's write of a chunk under `pin`, which may be the permanent one.
     pub fn put(bytes: Bytes, pin: PinId) -> Operation {
         match pin {
@@ -298,6 +338,9 @@ pub enum RoleError {
     /// The role is suspended, or the method is set aside.
     #[error("{0}")]
     Suspended(String),
+    /// The method does not let this caller do that.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 /// How an operation failed.

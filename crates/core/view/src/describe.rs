@@ -90,6 +90,7 @@ fn why_down(cause: Cause) -> &'static str {
         Cause::SiteSilent => "most of its site fell silent together",
         Cause::Silent => "it was silent for longer than a pause",
         Cause::Unacknowledged => "its machine stopped acknowledging packets",
+        Cause::Revoked => "its host was revoked",
         Cause::Stopped => "it stopped in order",
     }
 }

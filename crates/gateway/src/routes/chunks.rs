@@ -11,16 +11,14 @@ use hyper::StatusCode;
 use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
-use selvedge_types::net::Access;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, PinId};
 
 pub const OCTETS: &str = "application/octet-stream";
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
-    granted.require(Access::Write)?;
     let bytes = body.read("a chunk", MAX_CHUNK_BYTES).await?;
-    Ok(created(gateway.caller().execute(Operation::put(bytes, pin)).await?.into_hash()?))
+    Ok(created(granted.caller(gateway).execute(Operation::put(bytes, pin)).await?.into_hash()?))
 }
 
 pub fn created(hash: Hash) -> Reply {
@@ -42,8 +40,8 @@ pub fn read_for(head: &Parts) -> Read {
     }
 }
 
-pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
-    let bytes = fetch(&gateway.caller(), hash, read).await?;
+pub async fn get(peer: PeerHandle, head: &Parts, hash: Hash, read: Read) -> Answer {
+    let bytes = fetch(&peer, hash, read).await?;
     let reply = unchanged(head, hash)?.unwrap_or_else(|| reply::bytes(OCTETS, bytes));
     Ok(immutable(reply, hash))
 }

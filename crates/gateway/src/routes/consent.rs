@@ -3,6 +3,7 @@
 use super::datasets::{self, Peer};
 use super::given::{Given, SEND_AGAIN, undated};
 use crate::Gateway;
+use crate::auth::Granted;
 use crate::connections::{Connection, lock};
 use crate::error::Error;
 use selvedge_dataset::{Basis, Datasets, Fabric, OUTDATED, Result};
@@ -34,6 +35,7 @@ pub struct OnBehalf {
 /// Refuses a change that has neither.
 pub async fn of(
     gateway: &Gateway,
+    granted: &Granted,
     given: Given,
     named: Option<u64>,
 ) -> Result<Datasets<OnBehalf>, Error> {
@@ -42,12 +44,16 @@ pub async fn of(
             "give ?revision=N, which GET /v1/datasets/NAME tells and a long upload needs, or {SEND_AGAIN}"
         )));
     }
-    for_draft(gateway, given).await.map(|it| Datasets(OnBehalf { named, ..it.0 }))
+    for_draft(gateway, granted, given).await.map(|it| Datasets(OnBehalf { named, ..it.0 }))
 }
 
 /// A draft changes no dataset.
-pub async fn for_draft(gateway: &Gateway, given: Given) -> Result<Datasets<OnBehalf>, Error> {
-    let peer = datasets::of(gateway).await?.0;
+pub async fn for_draft(
+    gateway: &Gateway,
+    granted: &Granted,
+    given: Given,
+) -> Result<Datasets<OnBehalf>, Error> {
+    let peer = datasets::of(gateway, granted).await?.0;
     Ok(Datasets(OnBehalf {
         peer,
         given,

@@ -22,6 +22,7 @@ use hyper::{Method, http::request::Parts};
 use percent_encoding::percent_decode_str;
 use selvedge_dataset::{Address, Dataset, Datasets, Fabric, Kind, Version, escape};
 use selvedge_live::PeerHandle;
+use selvedge_types::net::Access;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
@@ -35,6 +36,9 @@ pub const PAGE: usize = 1000;
 #[derive(Clone)]
 pub struct Peer {
     pub handle: PeerHandle,
+    /// The same, for what holders and owners are to judge by the client's token.
+    on_behalf: PeerHandle,
+    access: Access,
     view: Arc<View>,
     /// The inner count is that of the requests.
     #[allow(clippy::redundant_allocation)]
@@ -54,11 +58,15 @@ impl Fabric for Peer {
         tokio::task::coop::consume_budget().await;
         let operation =
             if let Operation::Get(hash) = operation { (self.read)(hash) } else { operation };
+        // Readers share reads, so a download's token is checked here, and not by the holders.
+        if let (Operation::Get(_), Access::Named(token)) = (&operation, self.access) {
+            self.handle.execute(Operation::Identify(token)).await?;
+        }
         match operation {
             Operation::Get(hash) if self.lists_takedown(&hash) == Some(false) => {
                 self.reads.get(hash, || self.handle.execute(operation)).await
             }
-            _ => self.handle.execute(operation).await,
+            _ => self.on_behalf.execute(operation).await,
         }
     }
 
@@ -91,13 +99,15 @@ pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
     reply
 }
 
-pub async fn of(gateway: &Gateway) -> Result<Datasets<Peer>, Error> {
+pub async fn of(gateway: &Gateway, granted: &Granted) -> Result<Datasets<Peer>, Error> {
     let (handle, view) = (gateway.caller(), gateway.view().await?);
     let budget = gateway.connections.reply_budget();
     let reads = gateway.sharing.join(budget / 4);
     let is_crowded = Arc::strong_count(&reads) * reply::STREAM_BYTES as usize > budget / 8;
     Ok(Datasets(Peer {
         handle,
+        on_behalf: granted.caller(gateway),
+        access: granted.access(),
         view,
         reads: Arc::new(reads),
         read: Operation::Get,
@@ -129,11 +139,12 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Method::OPTIONS => return Ok(public::preflight()),
         _ => return Err(Error::wrong_method(public::METHODS)),
     }
-    let stranger = match Granted::to(head, &gateway.tokens.borrow()) {
+    let (granted, stranger) = match Granted::to(head, gateway).await {
         Err(wrong) if head.headers.contains_key(header::AUTHORIZATION) => return Err(wrong),
-        granted => granted.err(),
+        Err(none) => (Granted::STRANGER, Some(none)),
+        Ok(granted) => (granted, None),
     };
-    let mut datasets = of(gateway).await?;
+    let mut datasets = of(gateway, &granted).await?;
     datasets.0.is_for_stranger = stranger.is_some();
     datasets.0.may_be_mirror = head.headers.get(header::ACCEPT).is_none_or(|it| it != reply::JSON);
     if stranger.is_none() {

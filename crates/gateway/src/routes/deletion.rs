@@ -1,12 +1,10 @@
 //! Pins, takedowns, and the space that chunks take.
 
 use super::{Answer, given::Given};
-use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::http::request::Parts;
 use selvedge_types::file::TakedownMode;
-use selvedge_types::net::Access;
 use selvedge_types::operation::{Failure, Operation, Order};
 use selvedge_types::{Hash, PinId, file};
 use selvedge_view::LENT_TIMES;
@@ -41,27 +39,19 @@ pub async fn pins(gateway: &Gateway) -> Answer {
     Ok(reply::json(&json!({ "view": view.version(), "pins": pins })))
 }
 
-pub async fn create_pin(gateway: &Gateway, granted: Granted, given: Given, name: &str) -> Answer {
-    granted.require(Access::Write)?;
+pub async fn create_pin(gateway: &Gateway, given: Given, name: &str) -> Answer {
     let order = Order::CreatePin { name: name.into(), fence: None };
     let id = gateway.peer.execute(given.harmless_order(order)).await?.into_pin()?;
     Ok(reply::json(&json!({ "id": id, "name": name })))
 }
 
-pub async fn drop_pin(gateway: &Gateway, granted: Granted, given: Given, id: &str) -> Answer {
-    granted.require(Access::Admin)?;
+pub async fn drop_pin(gateway: &Gateway, given: Given, id: &str) -> Answer {
     let pin = parse_pin(id)?;
     gateway.peer.execute(given.stamped()?.order(Order::DropPin { pin, fence: None })).await?;
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 
-pub async fn take_down_chunk(
-    gateway: &Gateway,
-    granted: Granted,
-    given: Given,
-    hash: Hash,
-) -> Answer {
-    granted.require(Access::Admin)?;
+pub async fn take_down_chunk(gateway: &Gateway, given: Given, hash: Hash) -> Answer {
     let given = given.stamped()?;
     let lent = find_lent(gateway, LENT_TIMES.map(sleep));
     let execute = |operation| match operation {
@@ -78,14 +68,7 @@ struct TakedownQuery {
     mode: Option<TakedownMode>,
 }
 
-pub async fn take_down_file(
-    gateway: &Gateway,
-    granted: Granted,
-    given: Given,
-    head: &Parts,
-    hash: Hash,
-) -> Answer {
-    granted.require(Access::Admin)?;
+pub async fn take_down_file(gateway: &Gateway, given: Given, head: &Parts, hash: Hash) -> Answer {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let TakedownQuery { mode } = query.map_err(Error::invalid)?;
     let given = given.stamped()?;

@@ -2,13 +2,11 @@
 
 use super::given::Given;
 use super::{Answer, placement};
-use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
 use crate::{Gateway, reply};
 use hyper::http::request::Parts;
 use selvedge_role::listing::{self, Selection};
-use selvedge_types::net::Access;
 use selvedge_types::operation::{Failure, Operation, Order, Topic};
 use selvedge_types::{Duration, RoleId, SmolStr};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -100,27 +98,13 @@ struct Declaration {
     count: u32,
 }
 
-pub async fn declare(
-    gateway: &Gateway,
-    granted: Granted,
-    given: Given,
-    kind: &str,
-    mut body: Upload,
-) -> Answer {
-    granted.require(Access::Admin)?;
+pub async fn declare(gateway: &Gateway, given: Given, kind: &str, mut body: Upload) -> Answer {
     let body = body.read("a declaration", 1024).await?;
     let Declaration { count } = serde_json::from_slice(&body).map_err(Error::invalid)?;
     give(gateway, given.stamped()?.order(Order::DeclareRoles { kind: kind.into(), count })).await
 }
 
-pub async fn order(
-    gateway: &Gateway,
-    granted: Granted,
-    given: Given,
-    peer: &str,
-    order: &str,
-) -> Answer {
-    granted.require(Access::Admin)?;
+pub async fn order(gateway: &Gateway, given: Given, peer: &str, order: &str) -> Answer {
     let order = match order {
         "drain" => Order::Drain,
         "undrain" => Order::Undrain,

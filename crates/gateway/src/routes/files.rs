@@ -16,8 +16,8 @@ use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
 use hyper::http::request::Parts;
+use selvedge_live::PeerHandle;
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
-use selvedge_types::net::Access;
 use selvedge_types::operation::{Failure, Operation};
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 
@@ -28,25 +28,31 @@ const WINDOW: usize = 8;
 const FLUSH: Duration = Duration::from_millis(100);
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
-    granted.require(Access::Write)?;
     let transfer = gateway.transfers.begin();
     let on = body.connection().clone();
     let store = |part| {
-        let stored = on.storing(transfer.execute(gateway.caller(), Operation::put(part, pin)));
+        let stored =
+            on.storing(transfer.execute(granted.caller(gateway), Operation::put(part, pin)));
         async move { Ok(stored.await?.into_hash()?) }
     };
     let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);
     Ok(created(file::write(parts, WINDOW, store, tokio::time::sleep, drop).await?.hash))
 }
 
-pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
+pub async fn get(
+    gateway: &Gateway,
+    peer: PeerHandle,
+    head: &Parts,
+    hash: Hash,
+    read: Read,
+) -> Answer {
     let root = ChunkList::decode(&fetch(&gateway.caller(), hash, read).await?)?;
     if let Some(reply) = unchanged(head, hash)? {
         return Ok(immutable(reply, hash));
     }
     let wanted = ranges::wanted(head, &[etag(hash)], root.bytes(), Rules::Files)?;
     let (reply, range) = ranges::begin(wanted.first().cloned(), root.bytes());
-    let (peer, transfer) = (gateway.caller(), gateway.transfers.begin());
+    let transfer = gateway.transfers.begin();
     let parts = file::read(&root, range, WINDOW, move |hash| {
         let (peer, transfer) = (peer.clone(), transfer.clone());
         let execute = move |it| transfer.execute(peer.clone(), it);

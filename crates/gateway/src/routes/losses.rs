@@ -2,11 +2,9 @@
 
 use super::Answer;
 use super::given::{Given, undated};
-use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::http::request::Parts;
-use selvedge_types::net::Access;
 use selvedge_types::operation::Order;
 use selvedge_types::{Hash, ViewVersion};
 use serde::Deserialize;
@@ -24,14 +22,7 @@ pub async fn list(gateway: &Gateway) -> Answer {
 }
 
 /// Accepts the loss of `chunk`, or of all.
-pub async fn accept(
-    gateway: &Gateway,
-    granted: Granted,
-    given: Given,
-    head: &Parts,
-    chunk: Option<Hash>,
-) -> Answer {
-    granted.require(Access::Admin)?;
+pub async fn accept(gateway: &Gateway, given: Given, head: &Parts, chunk: Option<Hash>) -> Answer {
     let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
     let AcceptQuery { view: seen } = query.map_err(Error::invalid)?;
     let cause = "give ?view=N, with the view in which GET /v1/lost-chunks listed the losses";

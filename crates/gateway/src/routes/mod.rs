@@ -31,15 +31,23 @@ use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use percent_encoding::percent_decode_str;
+use selvedge_access::Need;
 use selvedge_live::Host;
 use selvedge_role::Control;
+use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
+use selvedge_types::token::Right;
 use selvedge_types::{Duration, Hash, RoleId};
 use selvedge_view::View;
 use std::borrow::Cow;
 use std::sync::Arc;
 
 type Answer = Result<Reply, Error>;
+
+// No named token has any of these.
+const READ: Need = Need::Level(Access::Read, "look at the fabric's peers");
+const WRITE: Need = Need::Level(Access::Write, "make pins");
+const ADMIN: Need = Need::Level(Access::Admin, "give an operator's orders");
 
 /// Answers one request.
 pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
@@ -89,13 +97,13 @@ async fn route_anonymous(
         [_, "chunks", hash] => {
             *label = "chunk_get";
             gateway.begin_transfer(on)?;
-            chunks::get(gateway, head, parse_hash(hash)?, Operation::Get).await
+            chunks::get(gateway.caller(), head, parse_hash(hash)?, Operation::Get).await
         }
         _ => {
             *label = "file_get";
             gateway.begin_transfer(on)?;
             let hash = parse_hash(segments[2])?;
-            files::get(gateway, head, hash, Operation::Get).await
+            files::get(gateway, gateway.caller(), head, hash, Operation::Get).await
         }
     }
 }
@@ -112,7 +120,11 @@ async fn route(
     let mut is = |name, allowed: &'static str| {
         *label = name;
         let asked = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
-        if asked == allowed { Ok(()) } else { Err(Error::wrong_method(allowed)) }
+        if allowed.split(", ").any(|it| it == asked) {
+            Ok(())
+        } else {
+            Err(Error::wrong_method(allowed))
+        }
     };
     match *segments {
         [""] => return is("page", "GET").and(page::file("index.html")),
@@ -127,60 +139,77 @@ async fn route(
         }
         _ => {}
     }
-    let granted = Granted::to(head, &gateway.tokens.borrow())?;
+    let granted = Granted::to(head, gateway).await?;
+    // From here on, no route is taken without saying what it needs.
+    let mut is = |name, allowed, need: Need| is(name, allowed).and_then(|()| granted.allow(need));
+    let by_hash = if gateway.has_public_reads { Need::Token } else { Need::ByHash };
     crate::upload::check_codings(&head.headers)?;
     conditions::check_write(head)?;
     keys::check(head, segments)?;
     let given = Given::of(gateway, on, head).await?;
     match *segments {
         ["v1", "stamp"] => {
-            is("status", "GET")?;
+            is("status", "GET", Need::Token)?;
             given::stamp(gateway).await
         }
         ["v1", "chunks"] => {
-            is("chunk_put", "POST")?;
+            let pin = deletion::pin_of(head)?;
+            is("chunk_put", "POST", Need::to_store(pin, None))?;
             gateway.begin_transfer(on)?;
-            chunks::put(gateway, granted, deletion::pin_of(head)?, body).await
+            chunks::put(gateway, granted, pin, body).await
         }
         ["v1", "chunks", hash] => {
-            is("chunk_get", "GET")?;
+            is("chunk_get", "GET", by_hash)?;
             gateway.begin_transfer(on)?;
-            chunks::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
+            chunks::get(granted.caller(gateway), head, parse_hash(hash)?, chunks::read_for(head))
+                .await
         }
         ["v1", "files"] => {
-            is("file_put", "POST")?;
+            let pin = deletion::pin_of(head)?;
+            is("file_put", "POST", Need::to_store(pin, None))?;
             gateway.begin_transfer(on)?;
-            files::put(gateway, granted, deletion::pin_of(head)?, body).await
+            files::put(gateway, granted, pin, body).await
         }
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
-            is("file_get", "GET")?;
+            is("file_get", "GET", by_hash)?;
             gateway.begin_transfer(on)?;
-            files::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
+            files::get(
+                gateway,
+                granted.caller(gateway),
+                head,
+                parse_hash(hash)?,
+                chunks::read_for(head),
+            )
+            .await
         }
         ["v1", "roles", kind, name, method] => {
-            is("role_call", "POST")?;
-            gateway.begin_transfer(on)?;
             let (role, method) = (parse_role(kind, name)?, &decode(method)?);
+            let right = roles::right_for(gateway, &granted, &role, method);
+            is("role_call", "POST", Need::to_call(right, &role, method))?;
+            gateway.begin_transfer(on)?;
             roles::call(gateway, granted, given, head, role, method, body).await
         }
         ["v1", "roles", kind, name] => {
-            is("role_call", "DELETE")?;
-            gateway.begin_transfer(on)?;
             let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
+            let right = roles::right_for(gateway, &granted, &role, method);
+            is("role_call", "DELETE", Need::to_call(right, &role, method))?;
+            gateway.begin_transfer(on)?;
             roles::call(gateway, granted, given, head, role, method, body).await
         }
         ["v1", "datasets", name] if head.method.is_safe() => {
-            is("datasets", "GET")?;
-            Box::pin(publishing::revision(gateway, &decode(name)?)).await
+            let name = &decode(name)?;
+            is("datasets", "GET", Need::Right(Right::Read, name))?;
+            Box::pin(publishing::revision(gateway, granted, name)).await
         }
         ["v1", "datasets", name] if head.method == Method::PATCH => {
-            is("dataset_change", "PATCH")?;
-            Box::pin(publishing::set(gateway, granted, given, head, &decode(name)?)).await
+            let name = &decode(name)?;
+            is("dataset_change", "PATCH", Need::Right(Right::Write, name))?;
+            Box::pin(publishing::set(gateway, granted, given, head, name)).await
         }
         ["v1", "datasets", name] | ["v1", "datasets", name, "draft"] => {
             let (name, is_draft) = (&decode(name)?, segments.len() > 3);
             let allowed = if is_draft { "POST" } else { "GET, POST, PATCH" };
-            is("dataset_publish", "POST").map_err(|_| Error::wrong_method(allowed))?;
+            is("dataset_publish", allowed, Need::Right(Right::Write, name))?;
             gateway.begin_transfer(on)?;
             Box::pin(unless_paused(publishing::publish(
                 gateway, granted, given, head, name, is_draft, body,
@@ -188,50 +217,49 @@ async fn route(
             .await
         }
         ["v1", "datasets", name, "commit"] => {
-            is("dataset_publish", "POST")?;
-            gateway.begin_transfer(on)?;
             let name = &decode(name)?;
+            is("dataset_publish", "POST", Need::Right(Right::Write, name))?;
+            gateway.begin_transfer(on)?;
             Box::pin(unless_paused(publishing::commit(gateway, granted, given, head, name, body)))
                 .await
         }
         ["v1", "datasets", name, version] => {
-            is("dataset_change", "DELETE")?;
-            Box::pin(publishing::retire(gateway, granted, given, head, &decode(name)?, version))
-                .await
+            let name = &decode(name)?;
+            is("dataset_change", "DELETE", Need::Right(Right::Write, name))?;
+            Box::pin(publishing::retire(gateway, granted, given, head, name, version)).await
         }
         ["v1", "stored-roles"] => {
-            is("roles", "GET")?;
+            is("roles", "GET", READ)?;
             fabric::stored_roles(gateway, head).await
         }
         ["v1", "roles"] => {
-            is("roles", "GET")?;
+            is("roles", "GET", READ)?;
             fabric::roles(gateway, head).await
         }
         ["v1", "roles", kind] => {
-            is("order", "PUT")?;
-            fabric::declare(gateway, granted, given, &decode(kind)?, body).await
+            is("order", "PUT", ADMIN)?;
+            fabric::declare(gateway, given, &decode(kind)?, body).await
         }
         ["v1", "pins"] => {
-            is("pins", "GET")?;
+            is("pins", "GET", READ)?;
             deletion::pins(gateway).await
         }
         ["v1", "pins", id] if head.method == Method::DELETE => {
-            is("order", "DELETE")?;
-            deletion::drop_pin(gateway, granted, given, &decode(id)?).await
+            is("order", "DELETE", ADMIN)?;
+            deletion::drop_pin(gateway, given, &decode(id)?).await
         }
         ["v1", "pins", name] => {
-            is("order", "PUT").map_err(|_| Error::wrong_method("PUT, DELETE"))?;
-            deletion::create_pin(gateway, granted, given, &decode(name)?).await
+            is("order", "PUT, DELETE", WRITE)?;
+            deletion::create_pin(gateway, given, &decode(name)?).await
         }
         ["v1", "takedowns", "chunks", hash] => {
-            is("order", "PUT")?;
-            deletion::take_down_chunk(gateway, granted, given, parse_hash(hash)?).await
+            is("order", "PUT", ADMIN)?;
+            deletion::take_down_chunk(gateway, given, parse_hash(hash)?).await
         }
         ["v1", "takedowns", "files", hash] => {
-            is("order", "PUT")?;
+            is("order", "PUT", ADMIN)?;
             Box::pin(unless_paused(deletion::take_down_file(
                 gateway,
-                granted,
                 given,
                 head,
                 parse_hash(hash)?,
@@ -239,55 +267,55 @@ async fn route(
             .await
         }
         ["v1", "lost-chunks"] if head.method == Method::DELETE => {
-            is("order", "DELETE")?;
-            losses::accept(gateway, granted, given, head, None).await
+            is("order", "DELETE", ADMIN)?;
+            losses::accept(gateway, given, head, None).await
         }
         ["v1", "lost-chunks"] => {
-            is("lost_chunks", "GET").map_err(|_| Error::wrong_method("GET, DELETE"))?;
+            is("lost_chunks", "GET, DELETE", READ)?;
             losses::list(gateway).await
         }
         ["v1", "lost-chunks", hash] => {
-            is("order", "DELETE")?;
-            losses::accept(gateway, granted, given, head, Some(parse_hash(hash)?)).await
+            is("order", "DELETE", ADMIN)?;
+            losses::accept(gateway, given, head, Some(parse_hash(hash)?)).await
         }
         ["v1", "space"] => {
-            is("space", "GET")?;
+            is("space", "GET", READ)?;
             deletion::space(gateway).await
         }
         ["v1", "peers"] => {
-            is("peers", "GET")?;
+            is("peers", "GET", READ)?;
             fabric::peers(gateway).await
         }
         ["v1", "peers", name, order] => {
-            is("order", "POST")?;
-            fabric::order(gateway, granted, given, &decode(name)?, order).await
+            is("order", "POST", ADMIN)?;
+            fabric::order(gateway, given, &decode(name)?, order).await
         }
         ["v1", detail @ ("placement" | "explain"), "roles", kind, name] => {
-            is("placement", "GET")?;
+            is("placement", "GET", READ)?;
             placement::of_role(gateway, parse_role(kind, name)?, detail == "explain").await
         }
         ["v1", detail @ ("placement" | "explain"), "chunks", hash] => {
-            is("placement", "GET")?;
+            is("placement", "GET", READ)?;
             placement::of_chunk(gateway, parse_hash(hash)?, detail == "explain").await
         }
         ["v1", "overview"] => {
-            is("overview", "GET")?;
+            is("overview", "GET", READ)?;
             page::overview(gateway).await
         }
         ["v1", "sites"] => {
-            is("status", "GET")?;
+            is("status", "GET", READ)?;
             health::sites(gateway).await
         }
         ["v1", "status"] => {
-            is("status", "GET")?;
+            is("status", "GET", READ)?;
             health::status(gateway).await
         }
         ["v1", "health"] => {
-            is("status", "GET")?;
+            is("status", "GET", READ)?;
             health::fabric(gateway).await
         }
         ["metrics"] => {
-            is("metrics", "GET")?;
+            is("metrics", "GET", READ)?;
             health::metrics(gateway).await
         }
         _ => Err(Error::not_found("there is no such path; /v1/openapi.json lists them")),

@@ -10,7 +10,7 @@ use futures_util::{Stream, TryStreamExt, stream};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::catalog::{Catalog, Commit};
 use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source, Store, Version};
-use selvedge_types::{Bytes, Duration, net::Access};
+use selvedge_types::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{io, pin::pin};
@@ -92,14 +92,13 @@ pub async fn publish(
     is_draft: bool,
     mut body: Upload,
 ) -> Answer {
-    granted.require(Access::Write)?;
     let (query, key) = (Query::of(head)?, keys::of(head)?);
     let (options, revision) =
         (Options { keep: query.keep, settings: query.settings() }, query.revision);
     selvedge_dataset::check_name(name)?;
     let mut datasets = match (is_draft, revision) {
-        (false, _) => consent::of(gateway, given, revision).await?,
-        (true, None) => consent::for_draft(gateway, given).await?,
+        (false, _) => consent::of(gateway, &granted, given, revision).await?,
+        (true, None) => consent::for_draft(gateway, &granted, given).await?,
         (true, Some(_)) => Err(Error::invalid("a draft takes no revision; give it to its commit"))?,
     };
     datasets.0.upload = Some(body.connection().clone());
@@ -154,12 +153,11 @@ pub async fn commit(
     name: &str,
     mut body: Upload,
 ) -> Answer {
-    granted.require(Access::Write)?;
     let query @ Query { revision, .. } = Query::of(head)?;
     if query != (Query { revision, ..Query::default() }) {
         return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
     }
-    let datasets = consent::of(gateway, given, revision).await?;
+    let datasets = consent::of(gateway, &granted, given, revision).await?;
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
     let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
@@ -194,10 +192,13 @@ fn created(name: &str) -> impl Fn(Version) -> Reply {
     }
 }
 
-pub async fn revision(gateway: &Gateway, name: &str) -> Answer {
+pub async fn revision(gateway: &Gateway, granted: Granted, name: &str) -> Answer {
     selvedge_dataset::check_name(name)?;
-    let revision =
-        datasets::of(gateway).await?.0.call(Catalog::of(name).revision(name.into())).await?;
+    let revision = datasets::of(gateway, &granted)
+        .await?
+        .0
+        .call(Catalog::of(name).revision(name.into()))
+        .await?;
     let mut reply = reply::json(&json!({ "name": name, "revision": revision }));
     datasets::confine(&mut reply);
     Ok(reply)
@@ -210,7 +211,6 @@ pub async fn set(
     head: &Parts,
     name: &str,
 ) -> Answer {
-    granted.require(Access::Write)?;
     let query @ Query { keep: None, allow_empty: false, revision, .. } = Query::of(head)? else {
         return Err(Error::invalid("only a publication takes keep or allow_empty"));
     };
@@ -218,7 +218,7 @@ pub async fn set(
     if settings.is_public.is_none() && settings.quota.is_none() {
         return Err(Error::invalid("give public or quota in the query, such as ?public=false"));
     }
-    consent::of(gateway, given, revision).await?.set(name, settings).await?;
+    consent::of(gateway, &granted, given, revision).await?.set(name, settings).await?;
     Ok(reply::json(&json!({ "name": name })))
 }
 
@@ -230,8 +230,10 @@ pub async fn retire(
     name: &str,
     version: &str,
 ) -> Answer {
-    granted.require(Access::Write)?;
     let number: u64 = version.parse().map_err(|_| Error::invalid("give the version's number"))?;
-    consent::of(gateway, given, Query::of(head)?.revision).await?.retire(name, number).await?;
+    consent::of(gateway, &granted, given, Query::of(head)?.revision)
+        .await?
+        .retire(name, number)
+        .await?;
     Ok(reply::json(&json!({ "name": name, "retired": number })))
 }

@@ -7,13 +7,25 @@ use crate::upload::Upload;
 use crate::{Gateway, reply};
 use hyper::header::HeaderName;
 use hyper::http::request::Parts;
+use selvedge_access::{Directory, Need};
 use selvedge_dataset::Catalog;
-use selvedge_role::{Control, Role};
-use selvedge_types::net::Access;
+use selvedge_role::Role;
 use selvedge_types::operation::{Invocation, Operation};
+use selvedge_types::token::Right;
 use selvedge_types::{MAX_MESSAGE_BYTES, RoleId};
 
 const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
+
+/// Whether a method is asked as a query or as a call.
+pub fn right_for(gateway: &Gateway, granted: &Granted, role: &RoleId, method: &str) -> Right {
+    // During an upgrade the owner may know a method that this peer does not. It refuses a query
+    // that would write, so a reader may safely try, and no call of a read creates a role.
+    let only_reads = || granted.allow(Need::to_call(Right::Write, role, method)).is_err();
+    match gateway.registry.is_query(role.kind(), method).unwrap_or_else(only_reads) {
+        true => Right::Read,
+        false => Right::Write,
+    }
+}
 
 pub async fn call(
     gateway: &Gateway,
@@ -24,29 +36,22 @@ pub async fn call(
     method: &str,
     mut body: Upload,
 ) -> Answer {
-    if Control::named(method).is_some() {
-        granted.require(Access::Admin)?;
-    }
-    // During an upgrade the owner may know a method that this peer does not. It refuses a query
-    // that would write, so a reader may safely try, and no call of a read creates a role.
-    let may_write = granted.require(Access::Write);
-    let is_query = gateway.registry.is_query(role.kind(), method).unwrap_or(may_write.is_err());
-    if !is_query {
-        may_write?;
-    }
+    let is_query = right_for(gateway, &granted, &role, method) == Right::Read;
     let key = keys::of(head)?;
     let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
     let invocation = Invocation { role, method: method.into(), args };
     let operation = if is_query {
         Operation::Query(invocation)
-    } else if invocation.is_control() || invocation.role.kind() == Catalog::KIND {
-        // A catalog's methods publish and retire. What another kind's do, only its author knows.
+    } else if invocation.is_control()
+        || [Catalog::KIND, Directory::KIND].contains(&invocation.role.kind())
+    {
+        // These kinds' methods publish, retire and revoke. What another kind's do, only its author knows.
         given.stamped()?.call(invocation, key)
     } else {
         given.while_unbroken(body.connection()).check()?;
         Operation::Call { invocation, key }
     };
-    let (generation, result) = gateway.caller().execute(operation).await?.into_reply()?;
+    let (generation, result) = granted.caller(gateway).execute(operation).await?.into_reply()?;
     let result = result.map_err(|error| Error::from(error).with(GENERATION, generation.0))?;
     let mut reply = reply::bytes(reply::JSON, result);
     reply.headers_mut().insert(GENERATION, generation.0.into());

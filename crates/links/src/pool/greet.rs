@@ -3,18 +3,20 @@
 use super::clients::LARGEST_CLIENT_FRAME;
 use super::link::{Phase, Remote};
 use super::{Arrival, Links, endpoint_of};
-use crate::trust::{proof::Proof, tls};
+use crate::trust::{named, proof::Proof, terms, tls};
 use crate::wake::Key;
 use crate::wire::{Hello, KNOWN_RULES, Signal, Who};
 use rustls::Connection;
 use selvedge_types::History;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, MAX_FRAME_BYTES};
+use selvedge_types::token::TokenId;
 use std::io;
 
 /// Why the other end is not admitted.
 enum Rejection {
     Removed(String),
     AddressTaken(String),
+    Expired(String),
     Other(String),
 }
 
@@ -22,7 +24,7 @@ enum Rejection {
 fn other_release(hello: &Hello) -> String {
     let who = match &hello.who {
         Who::Peer { name, .. } => format!("the peer {name:.64}"),
-        Who::Client { .. } | Who::ProvenClient(_) => "the client".into(),
+        Who::Client { .. } | Who::ProvenClient(_) | Who::NamedClient(_) => "the client".into(),
     };
     let age = if hello.rules < KNOWN_RULES { "an earlier" } else { "a later" };
     format!(
@@ -36,10 +38,13 @@ impl Links {
     /// Queues a dialler's hello, once the handshake has shown who will get it.
     pub(super) fn introduce(&mut self, key: Key, tls: &Connection) -> io::Result<()> {
         let mut hello = self.hello.clone();
-        if let Who::Client { token } = &hello.who
-            && tls::has_name(tls, tls::TAKES_PROOFS)
-        {
-            hello.who = Who::ProvenClient(Proof::new(token, tls).map_err(io::Error::other)?);
+        if let Who::Client { token } = &hello.who {
+            let proof = || Proof::new(token, tls).map_err(io::Error::other);
+            if named::is_named(token) {
+                hello.who = Who::NamedClient(proof()?);
+            } else if tls::has_name(tls, tls::TAKES_PROOFS) {
+                hello.who = Who::ProvenClient(proof()?);
+            }
         }
         self.links[key].outbox.signal(&Signal::Hello(hello));
         Ok(())
@@ -51,7 +56,7 @@ impl Links {
             && let Some(Endpoint::Peer(dialled)) = self.links[key].endpoint
             && dialled.is_ipv4() != address.is_ipv4()
             && tls::is_peer(tls, name)
-            && !(self.is_removed)(name)
+            && !self.is_shut_out(name)
         {
             self.twins.retain(|_, twin| *twin != dialled);
             self.twins.insert(*address, dialled);
@@ -61,6 +66,9 @@ impl Links {
             Err(Rejection::Other(cause)) => return self.refuse(key, cause),
             Err(Rejection::AddressTaken(cause)) => {
                 return self.turn_away(key, &cause, &Signal::AddressTaken(cause.clone()));
+            }
+            Err(Rejection::Expired(cause)) => {
+                return self.turn_away(key, &cause, &Signal::Expired(cause.clone()));
             }
             Err(Rejection::Removed(cause)) => {
                 return self.turn_away(
@@ -75,7 +83,7 @@ impl Links {
         let endpoint = *link.endpoint.get_or_insert(claimed);
         let name = match hello.who {
             Who::Peer { name, .. } => Some(name),
-            Who::Client { .. } | Who::ProvenClient(_) => None,
+            Who::Client { .. } | Who::ProvenClient(_) | Who::NamedClient(_) => None,
         };
         if let Some(shaper) = &self.shaper {
             // TCP and TLS each take a round trip before the dialler's first frame can leave.
@@ -102,15 +110,42 @@ impl Links {
             self.route(key, endpoint, hello.instance);
         }
         self.failed.remove(&endpoint);
+        if let Access::Named(token) = access {
+            self.arrivals.push(Arrival::Shown(token));
+        }
+    }
+
+    /// Closes the links of clients with this named token, and tells them why.
+    pub fn dismiss(&mut self, token: TokenId, cause: &str) {
+        let has_it = |remote: &Remote| remote.access == Access::Named(token);
+        let links = self.links.iter().filter(|(_, link)| link.phase != Phase::Refusing);
+        let links = links.filter(|(_, link)| link.remote.as_ref().is_some_and(has_it));
+        for key in Vec::from_iter(links.map(|(key, _)| key)) {
+            self.refuse(key, cause.into());
+        }
     }
 
     /// Takes word of this peer's removal, but not from a client or from a peer that was removed.
     pub(super) fn on_removed(&mut self, tls: &Connection, by: &Hello, history: History) {
         if let Who::Peer { name, .. } = &by.who
             && tls::is_peer(tls, name)
-            && !(self.is_removed)(name)
+            && !self.is_shut_out(name)
         {
             self.arrivals.push(Arrival::Removed(history));
+        }
+    }
+
+    fn is_shut_out(&self, name: &str) -> bool {
+        (self.is_removed)(name) || self.view.as_ref().is_some_and(|view| view.is_revoked(name))
+    }
+
+    /// Ends the links of the hosts that `view` has revoked, with whatever waits to be sent on them.
+    pub(super) fn turn_away_revoked(&mut self, view: &selvedge_view::View) {
+        let open = self.links.iter().filter(|(_, link)| link.phase != Phase::Refusing);
+        let named = open.filter_map(|(key, link)| Some((key, link.remote.as_ref()?.name.clone()?)));
+        for (key, name) in Vec::from_iter(named.filter(|(_, name)| view.is_revoked(name))) {
+            let cause = format!("the host of {name} was revoked");
+            self.turn_away(key, &cause, &Signal::Removed(self.hello.clone(), self.history));
         }
     }
 
@@ -119,14 +154,27 @@ impl Links {
         let reject = |cause: &str| Rejection::Other(cause.into());
         let listening = self.listening.as_ref().filter(|_| !link.dialled);
         let bad_token = || reject("the token is not one of this fabric's");
+        let certificate = tls.peer_certificates().and_then(<[_]>::first);
+        let site = hello.site.as_deref().unwrap_or_default();
+        // A peer whose view is old must still be able to dial those that have joined since.
+        let is_newcomer =
+            |name| !link.dialled && self.view.as_ref().is_some_and(|it| it.find(name).is_none());
         match &hello.who {
             _ if link.remote.is_some() => Err(reject("a second hello came on one link")),
             _ if hello.rules != KNOWN_RULES => Err(reject(&other_release(hello))),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
                 Err(reject("the certificate is not that of the peer named in the hello"))
             }
-            Who::Peer { name, .. } if (self.is_removed)(name) => {
+            Who::Peer { name, .. } if self.is_shut_out(name) => {
                 Err(Rejection::Removed(format!("the peer {name} was removed from the fabric")))
+            }
+            Who::Peer { name, .. } if !certificate.is_some_and(|it| terms::allows_site(it, site)) => {
+                Err(reject(&format!("the credentials of {name} are for another site")))
+            }
+            Who::Peer { name, .. } if is_newcomer(name) && certificate.is_some_and(terms::has_expired) => {
+                Err(Rejection::Expired(format!(
+                    "the credentials of {name} expired before it joined: have them issued again"
+                )))
             }
             Who::Peer { name, address } => match link.endpoint {
                 Some(dialled) if self.is_anothers(dialled, name, endpoint_of(hello)) => Err(reject(&format!("the peer {name} has answered at another member's address"))),
@@ -143,6 +191,9 @@ impl Links {
             Who::Client { token } => {
                 listening.and_then(|it| it.tokens.access(token.as_bytes())).ok_or_else(bad_token)
             }
+            Who::NamedClient(proof) => listening
+                .and_then(|_| Some(Access::Named(TokenId::of(proof.signer(tls)?))))
+                .ok_or_else(bad_token),
             Who::ProvenClient(proof) => listening
                 .and_then(|it| it.token_keys.as_ref()?.access(proof.signer(tls)?))
                 .ok_or_else(bad_token),

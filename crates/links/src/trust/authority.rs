@@ -1,12 +1,12 @@
 //! A fabric's own certificate authority, and its tokens.
 
-use super::{ClientCredentials, Credentials, TokenDigests, file, proof, tls};
+use super::{ClientCredentials, Credentials, HostTerms, Terms, TokenDigests, file, proof, tls};
 use crate::random;
 use anyhow::{Context, Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
 use selvedge_types::{FabricId, SmolStr, net::Access};
 use serde::{Deserialize, Serialize};
-use std::{fs, iter::successors, path::Path};
+use std::{collections::BTreeMap, fs, iter::successors, path::Path};
 
 const CLIENT_FILES: [(&str, Access); 3] =
     [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)];
@@ -24,6 +24,8 @@ pub struct Authority {
     /// Whether it has ever let a fabric of one grow.
     #[serde(default)]
     has_grown: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    hosts: BTreeMap<String, HostTerms>,
 }
 
 /// The peer of a fabric of one, until the rotation that its growth began is finished.
@@ -87,7 +89,15 @@ impl Authority {
             certificate: own_params(fabric).self_signed(&key)?.pem(),
         };
         let key = key.serialize_pem();
-        Ok(Authority { fabric, current, key, retiring: None, sole: None, has_grown: false })
+        Ok(Authority {
+            fabric,
+            current,
+            key,
+            retiring: None,
+            sole: None,
+            has_grown: false,
+            hosts: BTreeMap::new(),
+        })
     }
 
     /// Declares that `name` is the fabric's only peer, so that its credentials let it act alone.
@@ -140,7 +150,8 @@ impl Authority {
         let bridge = own_params(self.fabric).signed_by(&next.key()?, &self.issuer()?)?.pem();
         let (passes, earlier) = (self.current.clone(), self.retiring.take().map(Box::new));
         let retiring = Some(Retiring { passes, bridge, was_alone: false, earlier });
-        *self = Authority { retiring, sole: self.sole.take(), has_grown: self.has_grown, ..next };
+        let (sole, hosts) = (self.sole.take(), std::mem::take(&mut self.hosts));
+        *self = Authority { retiring, sole, hosts, has_grown: self.has_grown, ..next };
         Ok(())
     }
 
@@ -186,8 +197,30 @@ impl Authority {
         self.current.client(access)
     }
 
+    /// What is fixed for `host`.
+    pub fn terms_of(&self, host: &str) -> HostTerms {
+        self.hosts.get(host).cloned().unwrap_or_default()
+    }
+
+    /// Notes the terms that are `given` for `host`, and returns all that hold for it now.
+    pub fn amend_terms(&mut self, host: &str, given: HostTerms) -> HostTerms {
+        let old = self.terms_of(host);
+        let terms = HostTerms {
+            site: given.site.or(old.site),
+            max_size: given.max_size.or(old.max_size),
+            expires: given.expires.or(old.expires),
+        };
+        self.hosts.extend((terms != HostTerms::default()).then(|| (host.into(), terms.clone())));
+        terms
+    }
+
     /// A key and a certificate for the peer called `name`.
     pub fn issue(&self, name: &str) -> Result<Credentials> {
+        self.issue_on(name, Terms::default())
+    }
+
+    /// The same, with limits.
+    pub fn issue_on(&self, name: &str, terms: Terms) -> Result<Credentials> {
         let plain = |c: u8| c.is_ascii_alphanumeric() || b"-_.".contains(&c);
         ensure!(
             name.len() <= 64
@@ -198,7 +231,8 @@ impl Authority {
         );
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let names = [tls::ANY_PEER.into(), tls::TAKES_PROOFS.into(), tls::subject(name)];
-        let mut params = CertificateParams::new(names)?;
+        let mut params =
+            CertificateParams::new(Vec::from_iter(names.into_iter().chain(terms.names())))?;
         params.distinguished_name.push(DnType::CommonName, name);
         let sole = self.sole.as_ref().filter(|sole| sole.name == name);
         let mut credentials = Credentials {
@@ -206,6 +240,7 @@ impl Authority {
             name: name.into(),
             may_act_alone: sole.is_some_and(|sole| sole.first_joiner.is_none()),
             first_joiner: sole.and_then(|sole| sole.first_joiner.clone()),
+            terms,
             authority: self.current.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer()?)?.pem(),
             key: key.serialize_pem(),
@@ -242,6 +277,7 @@ impl Authority {
 impl Passes {
     fn token(&self, access: Access) -> &str {
         match access {
+            Access::Named(_) => unreachable!("an authority has no named token"),
             Access::Read => &self.read_token,
             Access::Write => &self.write_token,
             Access::Admin | Access::Peer => &self.admin_token,

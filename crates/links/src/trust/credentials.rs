@@ -1,6 +1,6 @@
 //! What one peer or one client holds.
 
-use super::file;
+use super::{Terms, file};
 use anyhow::Result;
 use selvedge_types::{FabricId, SmolStr, net::Access};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,9 @@ pub struct Credentials {
     pub may_act_alone: bool,
     /// The peer with which such a fabric began to grow.
     pub first_joiner: Option<SmolStr>,
+    /// Its limits, which its certificate has too.
+    #[serde(flatten)]
+    pub terms: Terms,
     pub(super) authority: String,
     pub(super) certificate: String,
     pub(super) key: String,

@@ -1,6 +1,6 @@
 //! The keys of datagrams: X25519, Ed25519, HKDF-SHA256 and AES-128-GCM-SIV, all from AWS-LC.
 
-use super::{ClientCredentials, Credentials, proof};
+use super::{ClientCredentials, Credentials, named, proof};
 use anyhow::{Result, anyhow};
 use aws_lc_rs::aead::{AES_128_GCM_SIV, Aad, LessSafeKey, Nonce as AeadNonce};
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
@@ -113,10 +113,11 @@ impl Keyring for ProcessKeyring {
     }
 
     fn admit(&self, pass: &Pass, sealing: &[u8], opening: &[u8]) -> Option<Arc<dyn Cipher>> {
-        let token = self.token(&pass.token)?;
+        let digest =
+            self.token(&pass.token).map_or_else(|| blake3::hash(&pass.token), |it| it.digest);
         let signer = signature::UnparsedPublicKey::new(&ED25519, pass.token);
         signer.verify(&statement(&pass.key), &pass.signature).ok()?;
-        derive(&self.private, pass.key, &secret_of(token.digest), [sealing, opening])
+        derive(&self.private, pass.key, &secret_of(digest), [sealing, opening])
     }
 
     fn draw(&self) -> u32 {
@@ -138,7 +139,13 @@ impl ClientKeyring {
         let ((private, key), signer) = (draw_key()?, proof::key_of(&credentials.token));
         let signature = signer.sign(&statement(&key)).as_ref().try_into()?;
         let pass = Pass { key, token: signer.public_key().as_ref().try_into()?, signature };
-        let secret = secret_of(blake3::hash(credentials.token.as_bytes()));
+        // Peers know only the public key of a named token.
+        let token = &credentials.token;
+        let secret = secret_of(blake3::hash(if named::is_named(token) {
+            &pass.token
+        } else {
+            token.as_bytes()
+        }));
         Ok(ClientKeyring { private, client, pass, secret })
     }
 }

@@ -4,10 +4,13 @@ mod authority;
 mod credentials;
 mod file;
 mod keyring;
+pub mod named;
 pub mod proof;
+pub(crate) mod terms;
 pub(crate) mod tls;
 
 pub use authority::Authority;
 pub use credentials::{ClientCredentials, Credentials, TokenDigests};
 pub use file::parse_secret;
 pub use keyring::{ClientKeyring, ProcessKeyring};
+pub use terms::{HostTerms, Terms};

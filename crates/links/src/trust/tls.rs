@@ -1,7 +1,7 @@
 //! TLS 1.3 under a fabric's authority.
 
 use super::{ClientCredentials, Credentials};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
@@ -46,6 +46,10 @@ pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
 pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
     let chain =
         certificates(&credentials.certificate).context("the peer's certificate is damaged")?;
+    ensure!(
+        credentials.terms.are_those_of(&chain[0]),
+        "the site, size or date in the credentials is not the one that they were issued with"
+    );
     // The parser's error may quote the key.
     let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
         .ok()

@@ -32,6 +32,8 @@ pub enum Signal {
     AddressTaken(String),
     /// Where the dialler's packets come from, and where they arrive. It follows the answering hello.
     Seen([SocketAddr; 2]),
+    /// The link is about to be closed, as the receiver has not joined and its time for that is over.
+    Expired(String),
 }
 
 /// Ties a QUIC connection to the link whose hello was checked.
@@ -60,6 +62,7 @@ pub enum Who {
     Peer { name: SmolStr, address: SocketAddr },
     Client { token: String },
     ProvenClient(Proof),
+    NamedClient(Proof),
 }
 
 impl Signal {

@@ -79,6 +79,7 @@ impl Logbook {
                 State::Down(Cause::Refused) => "refusing",
                 State::Down(Cause::SiteSilent) => "in a silent site",
                 State::Down(Cause::Unacknowledged) => "unreachable",
+                State::Down(Cause::Revoked) => "revoked",
                 State::Down(_) => "silent",
                 State::Removed => "removed",
             };

@@ -9,7 +9,8 @@ use selvedge_peer::{Inbox, Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
 use selvedge_types::net::KernelProbe;
-use selvedge_types::{Duration, Event, Time};
+use selvedge_types::operation::Operation;
+use selvedge_types::{Duration, Event, OpId, Time};
 use std::collections::VecDeque;
 use std::task::Context;
 
@@ -124,6 +125,17 @@ impl EventLoop {
                 Arrival::AddressTaken(cause) => Input::AddressTaken(cause),
                 Arrival::Removed(history) if peer.shares(history) => Input::Removed,
                 Arrival::Removed(_) => continue,
+                Arrival::Expired(cause) => {
+                    // A peer that has a view has been let in, and that member's view is old.
+                    if peer.view().is_none() {
+                        self.ending = Some(Err(anyhow!(cause)));
+                    }
+                    continue;
+                }
+                // Nobody waits for the outcome. If the token is bad, an event closes the link.
+                Arrival::Shown(token) => {
+                    Input::Submit { op: OpId(0), operation: Operation::Identify(token) }
+                }
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     continue;
@@ -245,6 +257,7 @@ impl EventLoop {
                     self.ending = Some(Err(StartsOver(cause.clone()).into()));
                 }
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
+                Event::TokenRefused { token, cause } => links.dismiss(*token, cause),
                 Event::ViewAdopted { version, .. } => {
                     is_parting.send_replace(peer.is_parting());
                     let view = peer.view().cloned();

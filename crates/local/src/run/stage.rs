@@ -171,7 +171,11 @@ impl Stage {
             Action::Corrupt { peer, amount } => {
                 disks::corrupt(&self.fleet.folder.data(peer), amount, &mut self.rng)?;
             }
-            Action::DeclareLost(_) | Action::Drain(_) | Action::Undrain(_) | Action::Remove(_) => {
+            Action::DeclareLost(_)
+            | Action::Drain(_)
+            | Action::Undrain(_)
+            | Action::Remove(_)
+            | Action::Revoke(_) => {
                 unreachable!("orders go through a client")
             }
         }

@@ -42,7 +42,9 @@ impl Case<'_> {
         let is_listed = |peer| self.evidence.placements.roster.iter().any(|(it, _)| *it == peer);
         let is_handing_over = |peer: usize| {
             self.conditions.peers[peer].process == Process::Leaving
-                && (!is_listed(peer) || self.conditions.is_leaving_in_reach(peer))
+                && (!is_listed(peer)
+                    || self.conditions.is_leaving_in_reach(peer)
+                        && !self.conditions.peers[peer].revoked)
         };
         let is_lost = |&peer: &usize| {
             self.conditions.peers.get(peer).is_some_and(|machine| {

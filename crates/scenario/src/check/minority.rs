@@ -97,7 +97,9 @@ fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) 
     for (_, action) in case.evidence.timeline.iter().take_while(|(at, _)| *at < to) {
         match *action {
             Action::Join { .. } => is_certain.push(false),
-            Action::Leave(peer) | Action::Remove(peer) => is_certain[peer] = false,
+            Action::Leave(peer) | Action::Remove(peer) | Action::Revoke(peer) => {
+                is_certain[peer] = false
+            }
             _ => {}
         }
     }

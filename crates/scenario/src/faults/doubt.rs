@@ -42,7 +42,9 @@ pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) ->
         let gone_at = connected.iter().last().map(|(_, to)| to).or_else(joined_at);
         let gone_at = gone_at.filter(|&to| to != Time::NEVER);
         losses.extend(
-            gone_at.filter(|_| !last.is_leaving_in_reach(peer)).map(|at| (at, at + SETTLE)),
+            gone_at
+                .filter(|_| last.peers[peer].revoked || !last.is_leaving_in_reach(peer))
+                .map(|at| (at, at + SETTLE)),
         );
     }
     losses.extend(timeline.iter().filter_map(|&(at, ref action)| match action {

@@ -77,6 +77,8 @@ pub enum Action {
     Undrain(usize),
     /// Gives the order to remove the peer, which is dead and stays so.
     Remove(usize),
+    /// Gives the order to revoke the running peer.
+    Revoke(usize),
     /// Notes that the peer's damaged disk has everything again. There is nothing to do.
     Repaired(usize),
     /// Notes that the peer's small disk has run short of room. There is nothing to do.
@@ -96,6 +98,9 @@ impl Action {
             Action::Drain(peer) => Order::Drain(peer_name(peer)),
             Action::Undrain(peer) => Order::Undrain(peer_name(peer)),
             Action::Remove(peer) => Order::Remove(peer_name(peer)),
+            Action::Revoke(peer) => {
+                Order::Revoke { host: peer_name(peer), assurance: Default::default() }
+            }
             _ => return None,
         })
     }

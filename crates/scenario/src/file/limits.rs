@@ -164,8 +164,10 @@ impl Scenario {
         let (kind, only_cuts) = (fault.kind, "is only for a partition");
         table.require(kind == Partition || !fault.one_way, "one_way", only_cuts)?;
         table.require(kind == Partition || fault.from.is_none(), "from", only_cuts)?;
-        let ends =
-            !matches!(kind, NewAddress | Join | Leave | Corrupt | LoseFiles | DeclareLost | Remove);
+        let ends = !matches!(
+            kind,
+            NewAddress | Join | Leave | Corrupt | LoseFiles | DeclareLost | Remove | Revoke
+        );
         table.require(ends || fault.lasts.is_none(), "lasts", "is not for a fault with no end")?;
         let is_marked = fault.who == Who::Marked || fault.from == Some(Who::Marked);
         table.require(

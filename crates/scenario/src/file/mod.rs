@@ -275,6 +275,7 @@ pub enum FaultKind {
     DeclareLost,
     Drain,
     Remove,
+    Revoke,
 }
 
 /// The `[expect]` table: the most that the report may show under each key.

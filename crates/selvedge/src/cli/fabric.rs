@@ -129,7 +129,26 @@ impl Fabric {
         Ok(ExitCode::from(if is_mistake(&error) { 2 } else { 1 }))
     }
 
-    fn options(&self) -> Result<Options> {
+    /// The same for a command that asks peers about themselves. It would take their refusals of a
+    /// named token for silence.
+    pub(crate) fn survey(
+        self,
+        command: impl AsyncFnOnce(&Session) -> Result<()>,
+    ) -> Result<ExitCode> {
+        let credentials = self.client.as_ref().and_then(|it| ClientCredentials::load(it).ok());
+        let is_named =
+            credentials.is_some_and(|it| selvedge_live::named::id_of(&it.token).is_some());
+        self.run(async |session| {
+            let view = session.view();
+            let mut peers = (0..view.id_limit() as u32).map(PeerId);
+            if is_named && let Some(peer) = peers.find(|&it| view.is_up(it)) {
+                session.client.execute(Operation::Inspect { peer, topic: Topic::Clock }).await?;
+            }
+            command(session).await
+        })
+    }
+
+    pub(crate) fn options(&self) -> Result<Options> {
         // A flag outranks the environment, and that the default.
         let Sources { dir, client, seeds } = self.sources;
         ensure!(

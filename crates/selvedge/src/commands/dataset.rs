@@ -246,10 +246,11 @@ async fn versions(session: &Session, name: &str) -> Result<()> {
     let all = session.client.datasets().versions(name).await?;
     let rows = all.iter().map(|it| {
         let [published, files, size] = columns(it);
-        [format!("{name}@{}", it.number), published, files, size, output::bytes(it.added)]
+        let by = it.publisher.map_or("-".into(), |it| it.name().into());
+        [format!("{name}@{}", it.number), published, by, files, size, output::bytes(it.added)]
     });
     let report = json!({ "name": name, "versions": Vec::from_iter(all.iter().map(Described)) });
-    let header = ["VERSION", "PUBLISHED", "FILES", "SIZE", "ADDED"];
+    let header = ["VERSION", "PUBLISHED", "BY", "FILES", "SIZE", "ADDED"];
     session.output.print(&report, || output::table(&header, rows))
 }
 

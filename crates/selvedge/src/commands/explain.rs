@@ -68,7 +68,7 @@ fn parse(text: &str) -> Result<Subject, String> {
 }
 
 pub fn run(Args { subject, fabric }: Args, _: &Program) -> Result<ExitCode> {
-    fabric.run(async |session| {
+    fabric.survey(async |session| {
         let report = investigate(session, subject).await;
         session.output.print(&report, || report.text())
     })

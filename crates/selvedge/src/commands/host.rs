@@ -27,9 +27,9 @@ pub struct Args {
     /// The host's folder, from `init` or `issue`.
     #[arg(long)]
     dir: PathBuf,
-    /// Names the peers that may fail together with this host.
+    /// Names the peers that may fail together with this host [default: as its credentials fix it]
     #[arg(long)]
-    site: String,
+    site: Option<String>,
     /// Where others reach peer 0. Peer N's port is N higher, here and below.
     #[arg(long, value_name = "HOST:PORT")]
     advertise: String,
@@ -163,7 +163,8 @@ fn start(args: &Args) -> Result<Peers> {
         command.envs(selvedge_live::PEER_ENVIRONMENT);
         command.arg("peer").arg("--credentials").arg(bundle.credentials(&name));
         command.arg("--dir").arg(bundle.data(&name));
-        command.args([format!("--site={}", args.site), format!("--seed={}", args.seeds.join(","))]);
+        command.args(args.site.iter().map(|site| format!("--site={site}")));
+        command.arg(format!("--seed={}", args.seeds.join(",")));
         // Names are passed on, so that each peer follows them when they change.
         let named = |first: &str| {
             let host = first.rsplit_once(':').map_or(first, |(host, _)| host);

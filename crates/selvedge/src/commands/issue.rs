@@ -1,8 +1,10 @@
 //! `selvedge issue`: makes credentials for a host's peers.
 
 use crate::Program;
-use anyhow::{Context, Result};
-use selvedge_live::Authority;
+use anyhow::{Context, Result, ensure};
+use selvedge_live::{Authority, HostTerms, check_size};
+use selvedge_scenario::Capacity;
+use selvedge_types::SmolStr;
 use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -20,6 +22,15 @@ pub struct Args {
     /// How many peers the host runs.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     peers: u16,
+    /// Fixes the host's site. This limit and the next two stay when the host is renewed.
+    #[arg(long, value_parser = parse_site)]
+    site: Option<SmolStr>,
+    /// The most that the host may hold, such as 2TB. Its peers get equal parts.
+    #[arg(long, value_name = "SIZE")]
+    max_size: Option<Capacity>,
+    /// How long the credentials may lie unused, such as 7d. A peer that has joined keeps its own.
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+    expires: Option<u32>,
     /// Declares that the last of them is the fabric's only peer, and lets it act alone. Give it only
     /// if the fabric has no other peer, up or down.
     // Lets a fabric of one from an earlier release start. Off, since an old copy of a folder would
@@ -27,6 +38,16 @@ pub struct Args {
     // journal/bugs/views/copy-from-a-fabric-of-one.md.
     #[arg(long)]
     alone: bool,
+}
+
+fn parse_site(text: &str) -> Result<SmolStr> {
+    selvedge_view::Applicant::check_text("site", text).map_err(anyhow::Error::msg)?;
+    Ok(text.into())
+}
+
+fn parse_seconds(text: &str) -> Result<u32> {
+    let seconds = u32::try_from(humantime::parse_duration(text)?.as_secs());
+    seconds.ok().filter(|&it| it > 0).context("give a time from 1s to 136 years")
 }
 
 pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
@@ -41,11 +62,17 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     if let Some(joiner) = sole.and_then(|sole| names.iter().find(|it| *it != sole)) {
         authority.grow(joiner)?;
     }
+    // Everything is checked before anything is written.
+    let (site, max_size, expires) = (args.site, args.max_size.map(|it| it.0), args.expires);
+    ensure!(max_size <= Some(i64::MAX as u64), "--max-size is too large");
+    let given = HostTerms { site, max_size, expires };
+    let terms = authority.amend_terms(&args.host, given.clone()).for_each_of(args.peers);
+    terms.max_size.map(check_size).transpose().context("--max-size is too small")?;
+    let issue = |name: &String| authority.issue_on(name, terms.clone());
+    let issued: Vec<_> = names.iter().map(issue).collect::<Result<_>>()?;
     // A repeat writes everything again, since the first try may have been cut short.
     let growth = authority.growth().filter(|(_, joiner)| names.iter().any(|it| it == *joiner));
-    // Everything is checked before anything is written.
-    let issued: Vec<_> = names.iter().map(|name| authority.issue(name)).collect::<Result<_>>()?;
-    if args.alone || growth.is_some() {
+    if args.alone || growth.is_some() || given != HostTerms::default() {
         authority.save_in(&args.dir)?;
     }
     for credentials in issued {
@@ -55,7 +82,7 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     if let Some((sole, joiner)) = growth {
         let host = sole.rsplit_once('-').map_or(&**sole, |(host, _)| host);
         let file = Bundle::of_host(&args.dir, host).credentials(sole);
-        authority.issue(sole)?.save(&file)?;
+        authority.issue_on(sole, authority.terms_of(host).for_each_of(1))?.save(&file)?;
         writeln!(
             stdout(),
             "The fabric had one peer, so it gets a new key and new tokens:\n  \

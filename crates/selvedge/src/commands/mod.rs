@@ -36,6 +36,7 @@ mod take_over;
 mod takedown;
 #[cfg(test)]
 mod test_views;
+mod token;
 mod trace;
 mod up;
 mod vacate;
@@ -43,7 +44,7 @@ mod vacate;
 use crate::Program;
 use lifecycle::{delete_role, resume, suspend};
 use losses::{accept_loss, lost_chunks};
-use orders::{declare, declare_lost, drain, remove};
+use orders::{declare, declare_lost, drain, remove, revoke};
 use std::process::ExitCode;
 
 /// A peer-to-peer runtime for fenced, replicated roles and content-addressed chunks.
@@ -81,6 +82,7 @@ commands! {
     Issue => issue,
     Rotate => rotate,
     Backup => backup,
+    Token => token,
     Restore => restore,
     TakeOver => take_over,
     Vacate => vacate,
@@ -103,6 +105,7 @@ commands! {
     DeleteRole => delete_role,
     Drain => drain,
     Remove => remove,
+    Revoke => revoke,
     DeclareLost => declare_lost,
     LostChunks => lost_chunks,
     AcceptLoss => accept_loss,

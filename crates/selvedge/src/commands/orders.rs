@@ -1,9 +1,9 @@
-//! `selvedge drain`, `remove`, `declare-lost` and `declare`: an operator's orders.
+//! `selvedge drain`, `remove`, `revoke`, `declare-lost` and `declare`: an operator's orders.
 
 use super::status::ask_health;
 use crate::cli::{Fabric, Session};
 use anyhow::{Result, anyhow};
-use selvedge_types::operation::{Failure, Operation, Order, Topic};
+use selvedge_types::operation::{Assurance, Failure, Operation, Order, Topic};
 use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde_json::json;
@@ -158,6 +158,43 @@ pub(super) mod remove {
             }
             let is_removed = session.view().was_removed(&peer);
             report(session, &peer, if is_removed { "removed" } else { "leaving" })
+        })
+    }
+}
+
+pub(super) mod revoke {
+    use super::*;
+
+    /// Shut a host out at once and for good, whether or not it has joined, and repair what it held
+    #[derive(clap::Args)]
+    pub struct Args {
+        /// The host's name, as `issue` was given it. It can never be used again
+        host: String,
+        /// Revoke it even if it may have the only copy of something
+        // Shuts a host out while other holders are away. Off, since what only it has is then out of
+        // reach for good. Turn it on if the host does more harm than that. The gain is not
+        // measured. See journal/decisions/access/revoking-a-host.md.
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    }
+
+    pub fn run(
+        Args { host, accept_data_loss, fabric }: Args,
+        _: &crate::Program,
+    ) -> Result<ExitCode> {
+        fabric.run(async |session| {
+            let assurance = if accept_data_loss { Assurance::Waived } else { Assurance::default() };
+            let before = session.view();
+            give(session, Order::Revoke { host: host.as_str().into(), assurance }).await?;
+            let peers = before.peers_on(&host).into_iter().filter_map(|it| before.member(it));
+            let peers = Vec::from_iter(peers.map(|it| it.name.as_str()));
+            let report = json!({ "host": host, "state": "revoked", "peers": peers });
+            session.output.print(&report, || match peers.is_empty() {
+                true => format!("no member is on a host called {host}, so check the name. None can join from now on"),
+                false => format!("{host}: revoked, with {}", peers.join(", ")),
+            })
         })
     }
 }

@@ -45,7 +45,7 @@ struct Row {
 }
 
 pub fn run(Args { site, down, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
-    fabric.run(async |session| {
+    fabric.survey(async |session| {
         let view = session.look_up(|view| {
             if let Some(site) = &site {
                 ensure!(view.find_site(site).is_some(), "the fabric has no site named {site:?}");

@@ -52,7 +52,7 @@ pub fn run(
     Args { kind, owner, stored, after, limit, fabric }: Args,
     _: &Program,
 ) -> Result<ExitCode> {
-    fabric.run(async |session| {
+    fabric.survey(async |session| {
         let found = session.look_up(|view| {
             let find = |name| view.find(name).with_context(|| format!("no peer is named {name:?}"));
             let owner = owner.as_deref().map(find).transpose()?;

@@ -25,7 +25,7 @@ enum By {
 }
 
 pub fn run(Args { by, fabric }: Args, _: &Program) -> Result<ExitCode> {
-    fabric.run(async |session| {
+    fabric.survey(async |session| {
         let report = session.client.space().await;
         let report = report.ok_or_else(|| Session::failed("no majority confirms the view"))?;
         session.output.print(&report, || describe(&report, by))

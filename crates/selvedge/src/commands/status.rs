@@ -81,7 +81,7 @@ struct Slots {
 }
 
 pub fn run(Args { peer, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
-    fabric.run(async |session| match peer {
+    fabric.survey(async |session| match peer {
         Some(name) => show_peer(session, &name).await,
         None => {
             let report = survey(session, all).await;

@@ -7,7 +7,7 @@ const SELVEDGE: &str = env!("CARGO_BIN_EXE_selvedge");
 const APPEND: [&str; 4] = ["call", "list/0", "append", r#"{"value":1}"#];
 
 /// Runs `script` for each of `peers`, with the program as `$0` and the peer's folder as `$1`.
-fn shell(fabric: &Fabric, peers: impl IntoIterator<Item = usize>, script: &str) {
+pub fn shell(fabric: &Fabric, peers: impl IntoIterator<Item = usize>, script: &str) {
     for peer in peers {
         let folder = fabric.peer(peer)["dir"].as_str().unwrap();
         let done = Command::new("sh").args(["-ec", script, SELVEDGE, folder]).output().unwrap();
@@ -40,7 +40,7 @@ fn length(fabric: &Fabric, peers: usize) -> serde_json::Value {
         .take()
 }
 
-fn back_up(fabric: &Fabric, peers: std::ops::Range<usize>, suffix: &str) {
+pub fn back_up(fabric: &Fabric, peers: std::ops::Range<usize>, suffix: &str) {
     fabric.json(&["backup"]);
     shell(fabric, peers, &format!("cp -a $1 $1.{suffix}"));
     fabric.json(&["backup", "--resume"]);

@@ -327,3 +327,70 @@ fn init_tells_the_user_of_another_program_to_run_that_one() {
     let output = init.arg0("/opt/ledger").stdout(Stdio::piped()).output().unwrap();
     assert!(String::from_utf8(output.stdout).unwrap().contains("\n  ledger host --dir a "));
 }
+
+#[test]
+fn a_volunteer_keeps_to_its_credentials_until_its_host_is_revoked() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, [a, b, c]) = (folder.path(), [61, 62, 63].map(free_address));
+    let peer = |name: &str, address: SocketAddr, more: &str| {
+        let home = format!("f/hosts/{}", name.rsplit_once('-').unwrap().0);
+        let files =
+            format!("--credentials {home}/credentials/{name}.toml --dir {home}/data/{name}");
+        let place = format!("--listen {address} --http 127.0.0.1:0 --seed {a}");
+        selvedge(dir, format!("peer {files} {place} --log warn {more}").trim_end())
+    };
+    let start = |name: &str, address, more: &str| Host(peer(name, address, more).spawn().unwrap());
+    let admin = |line: &str| selvedge(dir, &format!("{line} --client f/admin.toml --seed {a}"));
+    let ask = |line: &str| {
+        String::from_utf8(admin(line).stdout(Stdio::piped()).output().unwrap().stdout).unwrap()
+    };
+    let is_turned_away = |name: &str, code, cause: &str| {
+        let output = peer(name, free_address(66), "--site s").output().unwrap();
+        output.status.code() == Some(code)
+            && String::from_utf8_lossy(&output.stderr).contains(cause)
+    };
+    succeed(dir, &format!("init --dir f --slots 16 --host a,a,{a} --host b,b,{b} --host c,c,{c}"));
+    let _founders = [("a", a), ("b", b), ("c", c)]
+        .map(|(host, address)| start(&format!("{host}-0"), address, &format!("--site {host}")));
+    succeed(dir, "issue --dir f --host late --expires 1s");
+    succeed(dir, "issue --dir f --host unused");
+    succeed(dir, "found --dir f");
+    eventually("the founders", || ask("status").contains("healthy"));
+    std::fs::write(dir.join("file"), "kept").unwrap();
+    let hash = ask("put file");
+
+    assert_refused(
+        &mut selvedge(dir, "issue --dir f --host vol --peers 2 --max-size 100MB"),
+        "small",
+    );
+    succeed(dir, "issue --dir f --host vol --site cork --max-size 2GB --expires 8s");
+    // A renewal lifts nothing.
+    succeed(dir, "issue --dir f --host vol --peers 2");
+    let issued = std::time::Instant::now();
+    let address = free_address(64);
+    let mut volunteer = start("vol-0", address, "--size 5TB --weight 100");
+    assert_refused(&mut peer("vol-1", free_address(65), "--site mine"), "fix this peer's site");
+    let file = dir.join("f/hosts/vol/credentials/vol-1.toml");
+    let mut edited: toml::Table = std::fs::read_to_string(&file).unwrap().parse().unwrap();
+    edited.remove("max_size").unwrap();
+    std::fs::write(file, edited.to_string()).unwrap();
+    assert_refused(&mut peer("vol-1", free_address(65), ""), "issued with");
+    let is_listed = |peers: String| peers.contains("cork") && peers.contains("of 952.67 MiB");
+    eventually("the volunteer's site and size", || is_listed(ask("peers")));
+
+    assert!(ask("revoke unused").contains("check the name"));
+    assert!(volunteer.stop());
+    eventually("the expiry", || issued.elapsed().as_secs() >= 9);
+    assert!(is_turned_away("unused-0", 3, "removed") && is_turned_away("late-0", 1, "expired"));
+    // A member's credentials outlast both their date and its disk.
+    std::fs::remove_dir_all(dir.join("f/hosts/vol/data/vol-0")).unwrap();
+    let mut volunteer = start("vol-0", address, "");
+    eventually("the volunteer's return", || ask("status").contains("healthy"));
+
+    eventually("the revocation", || ask("revoke vol").contains("revoked, with vol-0"));
+    assert_eq!(volunteer.0.wait().unwrap().code(), Some(3));
+    eventually("the removal", || {
+        !ask("peers").contains("vol-0") && ask("status").contains("healthy")
+    });
+    assert_eq!(ask(&format!("get {}", hash.trim())), "kept");
+}

@@ -24,6 +24,7 @@ mod stops;
 #[path = "../support/mod.rs"]
 mod support;
 mod swaps;
+mod tokens;
 mod uploads;
 mod verdicts;
 mod workloads;

@@ -48,9 +48,9 @@ pub fn short(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<String> 
     Some(format!("slot {slot} has too few holders: {:?}", view.slot(slot)))
 }
 
-/// Names a running peer that is still leaving, though three others are there to stay.
+/// Names a running or revoked peer that is still leaving, though three others are there to stay.
 pub fn lingering(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<String> {
-    let is_stable = view.members().all(|(_, member)| member.is_up());
+    let is_stable = view.members().all(|(_, member)| member.is_up() || member.is_revoked());
     let heirs = view.members().filter(|(_, member)| !member.draining).count();
     let (peer, member) = view.members().find(|(_, member)| member.leaving)?;
     let can_go = view.slots_of(peer).chain(view.unusual_slots()).all(must_work);

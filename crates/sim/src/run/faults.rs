@@ -39,6 +39,8 @@ pub struct Aftermath {
     /// Peers whose small disks have had room so far.
     roomy: BTreeSet<NodeId>,
     pub leaving: BTreeSet<NodeId>,
+    /// The peers that are to be revoked, each with when the order is next given.
+    pub revoking: BTreeMap<NodeId, Nanos>,
     pub orders: u64,
     /// The peers whose removals the operator repeats, and when each was last given.
     pub removals: BTreeMap<NodeId, Nanos>,
@@ -66,6 +68,11 @@ impl Runner<'_> {
             Action::Leave(peer) => {
                 self.aftermath.leaving.insert(peer as NodeId);
                 self.give(peer as NodeId, 0, Input::Leave);
+            }
+            Action::Revoke(peer) => {
+                self.aftermath.leaving.insert(peer as NodeId);
+                self.aftermath.revoking.insert(peer as NodeId, 0);
+                self.revoke();
             }
             Action::Pause(peer) => self.pause(peer as NodeId, true),
             Action::Resume(peer) => {
@@ -185,7 +192,7 @@ impl Runner<'_> {
         }
         self.aftermath.restarted.insert(id);
         self.start(id);
-        if self.aftermath.leaving.contains(&id) {
+        if self.aftermath.leaving.contains(&id) && !self.aftermath.revoking.contains_key(&id) {
             self.give(id, 0, Input::Leave);
         }
     }

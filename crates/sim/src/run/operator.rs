@@ -33,8 +33,28 @@ fn waits_for(status: &Status, name: &str) -> bool {
 }
 
 impl Runner<'_> {
+    /// A revocation is refused while the peer may have an only copy, so it is given again.
+    pub(super) fn revoke(&mut self) {
+        for (node, due) in self.aftermath.revoking.clone() {
+            let order =
+                Order::Revoke { host: peer_name(node as usize), assurance: Default::default() };
+            if due <= self.world.now && self.checkers.chain.newest().has_order(&order) != Ok(true) {
+                self.aftermath.revoking.insert(node, self.world.now + TIMEOUT);
+                self.order(node, &order);
+            }
+        }
+    }
+
+    /// Names a peer whose revocation is still refused, though every peer is up.
+    pub(super) fn unrevoked(&self, view: &selvedge_view::View) -> Option<String> {
+        let mut names = self.aftermath.revoking.keys().map(|&node| peer_name(node as usize));
+        let name = names.find(|name| !view.was_removed(name))?;
+        (view.up_count() == view.roster_len()).then(|| format!("{name} is not revoked"))
+    }
+
     pub(super) fn operate(&mut self) {
         self.repeat_removals();
+        self.revoke();
         let world = &self.world;
         let Some(operator) = self.operator.as_mut().filter(|it| it.next_look <= world.now) else {
             return;

@@ -7,12 +7,13 @@
 use super::basis::check_age;
 use super::counting::Used;
 use super::freeing::audit;
-use super::records::{DATASETS, PROVEN};
-use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, receipts, versions};
+use super::records::{AUTHORS, DATASETS, PROVEN};
+use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, receipts, rights, versions};
 use crate::audit::{Count, Fault, Scope};
 use alloc::format;
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
 use selvedge_types::Hash;
+use selvedge_types::token::Right;
 
 /// How a refusal ends if another try may succeed, with the chunks that are stored already.
 pub(crate) const TRY_AGAIN: &str = ", so nothing was published; publish it again";
@@ -43,10 +44,12 @@ fn unchanged(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
 
 pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Version> {
     let made = flow.step_with("check", commit.clone(), |me, cx, commit| {
+        rights::require(cx, Right::Write, &commit.draft.name)?;
         let made = repeated(cx, &commit)?;
         if made.is_none() {
             check_age(cx, commit.basis)?;
             me.hold_open(cx, &commit.draft)?;
+            AUTHORS.insert(cx, &(commit.draft.name, commit.draft.id), &rights::author(cx));
         }
         Ok(made)
     })?;
@@ -56,7 +59,7 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
     };
     if made.is_err() {
         let _has_ended =
-            flow.step_with("refused", commit.draft.clone(), |me, cx, draft| me.renew(cx, draft));
+            flow.step_with("refused", commit.draft.clone(), |me, cx, draft| me.extend(cx, draft));
     }
     made
 }
@@ -130,8 +133,8 @@ fn refusal(fault: Fault) -> Error {
 impl Catalog {
     /// Keeps a draft open for as long as its audit takes.
     fn hold_open(&mut self, cx: &mut Context, draft: &Draft) -> Result {
-        self.renew(cx, draft.clone())?;
-        cx.cancel_timer(&lease_of(draft.id));
+        self.extend(cx, draft.clone())?;
+        cx.cancel_timer(&lease_of(&draft.name, draft.id));
         Ok(())
     }
 

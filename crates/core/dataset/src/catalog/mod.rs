@@ -11,6 +11,7 @@ mod former;
 mod freeing;
 mod receipts;
 mod records;
+mod rights;
 mod versions;
 
 pub use basis::{Basis, OUTDATED};
@@ -21,8 +22,9 @@ pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
 use crate::error::NOT_KEPT;
 use alloc::{format, string::String, vec::Vec};
 use former::Batch;
-use records::{CUT_SHORT, DATASETS, DRAFTS, PROVEN, VERSIONS};
+use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, PROVEN, VERSIONS};
 use selvedge_role::{Context, Flow, Result, ensure, reject, role, stored};
+use selvedge_types::token::Right;
 use selvedge_types::{Duration, Hash, PinId};
 
 /// How many catalogs share a fabric's datasets. Stored data depends on it.
@@ -98,14 +100,26 @@ impl Catalog {
         let pin = self.pin.ok_or(reject("the catalog has no pin"))?;
         self.drafts += 1;
         let draft = Draft { name: name.clone(), id: self.drafts, pin, base, is_resumed, quota };
-        self.renew(cx, draft.clone())?;
+        self.extend(cx, draft.clone())?;
         Ok(draft)
+    }
+
+    fn extend(&mut self, cx: &mut Context, draft: Draft) -> Result {
+        self.check_draft(cx, &draft)?;
+        if versions::made_from(cx, &draft)?.is_none() {
+            let Draft { name, id, pin, .. } = draft;
+            DRAFTS.insert(cx, &(name.clone(), id), &pin);
+            let timer = lease_of(&name, id);
+            cx.set_timer(&timer, LEASE, Catalog::at(cx.name()).abandon(name, id, 0));
+        }
+        Ok(())
     }
 
     /// Says whether it was open.
     fn close_draft(&mut self, cx: &mut Context, name: &str, id: u64) -> bool {
-        cx.cancel_timer(&lease_of(id));
+        cx.cancel_timer(&lease_of(name, id));
         self.go_on(cx, Duration::ZERO);
+        AUTHORS.remove(cx, &(name.into(), id));
         PROVEN.remove(cx, &(name.into(), id));
         DRAFTS.remove(cx, &(name.into(), id))
     }
@@ -118,11 +132,12 @@ impl Catalog {
         latest: Option<Version>,
     ) -> Result<Version> {
         self.check_draft(cx, &commit.draft)?;
+        let publisher = AUTHORS.get(cx, &(commit.draft.name.clone(), commit.draft.id))?;
         self.close_draft(cx, &commit.draft.name, commit.draft.id);
         CUT_SHORT.remove(cx, &commit.draft.name);
         let version = match latest {
             Some(latest) => self.keep_latest(cx, &commit, latest)?,
-            None => self.add_version(cx, &commit)?,
+            None => self.add_version(cx, &commit, publisher)?,
         };
         if latest.is_some() || commit.key.is_some() {
             receipts::note(cx, &commit, version)?;
@@ -148,9 +163,9 @@ impl Catalog {
     }
 }
 
-/// The timer that ends a draft.
-fn lease_of(draft: u64) -> String {
-    format!("draft-{draft}")
+/// The timer that ends a draft. With the name in it, no other dataset's publisher can touch it.
+fn lease_of(name: &str, draft: u64) -> String {
+    format!("draft-{draft}-{name}")
 }
 
 fn check_home(cx: &Context, name: &str) -> Result {
@@ -165,6 +180,7 @@ impl Catalog {
     /// Begins a publication.
     pub async fn begin(flow: Flow<'_, Self>, name: String) -> Result<Draft> {
         if flow.step_with("check", name.clone(), |me, cx, name| {
+            rights::require(cx, Right::Write, &name)?;
             check_home(cx, &name).map(|()| me.pin.is_none())
         })? {
             freeing::make_pin(flow, 0).await?;
@@ -174,21 +190,18 @@ impl Catalog {
 
     /// Keeps a draft's pins for another [`LEASE`].
     pub fn renew(&mut self, cx: &mut Context, draft: Draft) -> Result {
-        self.check_draft(cx, &draft)?;
-        if versions::made_from(cx, &draft)?.is_none() {
-            DRAFTS.insert(cx, &(draft.name.clone(), draft.id), &draft.pin);
-            let lapse = Catalog::at(cx.name()).abandon(draft.name, draft.id, 0);
-            cx.set_timer(&lease_of(draft.id), LEASE, lapse);
-        }
-        Ok(())
+        rights::require(cx, Right::Write, &draft.name)?;
+        self.extend(cx, draft)
     }
 
     /// Ends a draft with no version. Its chunks wait for another try, but for `unwanted` bytes.
-    pub fn abandon(&mut self, cx: &mut Context, name: String, id: u64, unwanted: u64) {
+    pub fn abandon(&mut self, cx: &mut Context, name: String, id: u64, unwanted: u64) -> Result {
+        rights::require(cx, Right::Write, &name)?;
         if self.close_draft(cx, &name, id) {
             CUT_SHORT.insert(cx, &name, &());
             self.note_dead(cx, unwanted);
         }
+        Ok(())
     }
 
     /// Makes a draft the next version, once the holders have each of its chunks under the draft's pin.
@@ -199,8 +212,9 @@ impl Catalog {
     }
 
     /// Whether a commit of this draft is still asking the holders.
-    pub fn is_committing(&self, cx: &Context, name: String, id: u64) -> bool {
-        DRAFTS.contains(cx, &(name, id)) && cx.timer(&lease_of(id)).is_none()
+    pub fn is_committing(&self, cx: &Context, name: String, id: u64) -> Result<bool> {
+        rights::require(cx, Right::Write, &name)?;
+        Ok(cx.timer(&lease_of(&name, id)).is_none() && DRAFTS.contains(cx, &(name, id)))
     }
 
     /// Ends a version. One that has been retired already is left so.
@@ -211,6 +225,7 @@ impl Catalog {
         version: u64,
         basis: Option<Basis>,
     ) -> Result {
+        rights::require(cx, Right::Write, &name)?;
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
         ensure!(
             !versions::is_skipped(cx, &name, version)?,
@@ -235,6 +250,7 @@ impl Catalog {
         settings: Settings,
         basis: Option<Basis>,
     ) -> Result {
+        rights::require(cx, Right::Write, &name)?;
         let record = DATASETS.get(cx, &name)?.filter(|it| it.versions > 0);
         let mut record = record.ok_or(reject("there is no such dataset"))?;
         let before = (record.is_public, record.quota);
@@ -247,6 +263,7 @@ impl Catalog {
 
     /// How far a dataset's changes have come. It need not exist.
     pub fn revision(&self, cx: &Context, name: String) -> Result<u64> {
+        rights::require(cx, Right::Read, &name)?;
         Ok(DATASETS.get(cx, &name)?.map_or(0, |it| it.revision))
     }
 
@@ -258,6 +275,7 @@ impl Catalog {
 
     /// What a publication with this key has made.
     pub fn receipt(&self, cx: &Context, name: String, key: String) -> Result<Option<Receipt>> {
+        rights::require(cx, Right::Write, &name)?;
         receipts::find(cx, &name, &key)
     }
 
@@ -269,6 +287,7 @@ impl Catalog {
         name: String,
         version: Option<u64>,
     ) -> Result<Option<Dataset>> {
+        rights::require(cx, Right::Read, &name)?;
         let held = match version {
             Some(number) => VERSIONS.get(cx, &(name.clone(), number))?,
             None => versions::latest(cx, &name)?,
@@ -289,13 +308,16 @@ impl Catalog {
             && let Some(next) = VERSIONS.range(cx, (after, u64::MAX)..).next()
         {
             after = next?.0.0;
-            found.extend(self.resolve(cx, after.clone(), None)?);
+            if rights::require(cx, Right::Read, &after).is_ok() {
+                found.extend(self.resolve(cx, after.clone(), None)?);
+            }
         }
         Ok(found)
     }
 
     /// A dataset's first 1,000 versions after a number.
     pub fn versions(&self, cx: &Context, name: String, after: u64) -> Result<Vec<Version>> {
+        rights::require(cx, Right::Read, &name)?;
         let range = (name.clone(), after.saturating_add(1))..=(name.clone(), u64::MAX);
         let page = VERSIONS.range(cx, range).take(PAGE);
         page.map(|entry| versions::not_ahead(cx, &name, entry?.1.version)).collect()

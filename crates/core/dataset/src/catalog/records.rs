@@ -6,6 +6,7 @@ use crate::dates::Times;
 use crate::{Dates, Entry, Fallbacks, Kind, Modified, Node};
 use alloc::string::String;
 use selvedge_role::{Map, stored};
+use selvedge_types::token::Author;
 use selvedge_types::{Bytes, Hash, PinId};
 
 /// A dataset's record outlasts its versions, so that no number is used twice.
@@ -21,6 +22,8 @@ pub(super) const DRAFTS: Map<(String, u64), PinId> = Map::new("o");
 pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
 /// The drafts whose trees an audit has found whole, each with what that counted.
 pub(super) const PROVEN: Map<(String, u64), (Scope, Count)> = Map::new("a");
+/// Who has sent each draft's commit.
+pub(super) const AUTHORS: Map<(String, u64), Author> = Map::new("b");
 /// The datasets whose use is only guessed.
 pub(super) const UNCOUNTED: Map<String, ()> = Map::new("u");
 
@@ -42,6 +45,9 @@ pub struct Version {
     /// See [`Version::as_of`].
     #[serde(default)]
     pub fallbacks: Fallbacks,
+    /// Who published it. Earlier releases recorded nobody.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub publisher: Option<Author>,
 }
 
 impl Version {

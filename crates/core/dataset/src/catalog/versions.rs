@@ -6,6 +6,7 @@ use crate::dates::Times;
 use crate::distinct::MOST_BYTES;
 use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure};
+use selvedge_types::token::Author;
 
 /// A restore skips so many of a dataset's numbers and revisions with each view, and so thousands for each second.
 const NUMBERS_PER_VIEW: u64 = 1000;
@@ -105,7 +106,12 @@ impl Record {
 }
 
 impl Catalog {
-    pub(super) fn add_version(&mut self, cx: &mut Context, commit: &Commit) -> Result<Version> {
+    pub(super) fn add_version(
+        &mut self,
+        cx: &mut Context,
+        commit: &Commit,
+        publisher: Option<Author>,
+    ) -> Result<Version> {
         let (Draft { name, pin, id, base, .. }, root) = (&commit.draft, commit.root);
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
         record.versions += 1;
@@ -123,7 +129,8 @@ impl Catalog {
             && VERSIONS.contains(cx, &(name.clone(), number - 1));
         let oldest_change = commit.oldest_change.filter(|_| follows_base);
         let (dates, fallbacks) = Default::default();
-        let mut version = Version { number, root, published_ms, added, dates, fallbacks };
+        let mut version =
+            Version { number, root, published_ms, added, dates, fallbacks, publisher };
         record.date(
             &mut version,
             Times { oldest_change, newest: commit.newest_time },

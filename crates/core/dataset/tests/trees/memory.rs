@@ -94,6 +94,7 @@ impl World {
             seed: 1,
             state_bytes: 0,
             restored_in: self.restored_in,
+            client: None,
             probe,
         }
     }

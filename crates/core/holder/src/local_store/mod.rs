@@ -27,6 +27,7 @@ mod recovery;
 mod replicas;
 mod shelves;
 mod slots;
+mod tokens;
 mod trust;
 
 use crate::DataPlaneTuning;
@@ -57,6 +58,7 @@ use selvedge_types::{
 };
 use selvedge_view::{Holdings, Taken, View};
 pub use slots::{Slot, Slots};
+pub use tokens::Unpaid;
 use trust::Trust;
 pub use trust::{Contents, Ends, Remembered};
 
@@ -104,6 +106,10 @@ pub struct LocalStore {
     pub chunks: Chunks,
     /// Whether an operator has put the folder back from a backup, and some of it is still in doubt.
     pub is_restored: bool,
+    /// The named tokens that the peer has been shown.
+    pub leases: selvedge_access::Leases,
+    /// Its credit on their quotas.
+    pub meter: selvedge_access::Meter<Unpaid>,
     gauge: Gauge,
     pulse: pulse::Pulse,
     quiet: quiet::Quiet,
@@ -156,6 +162,8 @@ impl LocalStore {
             chunks,
             view,
             is_restored: false,
+            leases: Default::default(),
+            meter: Default::default(),
             gauge: Gauge::default(),
             pulse: Default::default(),
             quiet: Default::default(),

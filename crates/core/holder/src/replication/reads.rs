@@ -132,7 +132,7 @@ pub fn on_inquiry(
     if query.is_some() && slow.has(caller, epoch) {
         return bear_witness(cx, store);
     }
-    let reading = query.and_then(|query| begin(cx, store, registry, query));
+    let reading = query.and_then(|query| begin(cx, store, registry, caller, query));
     if let (Some(query), None) = (query, &reading)
         && !slow.begun.is_empty()
         && slow.waiting.len() < MOST_WAITING
@@ -156,6 +156,7 @@ fn begin(
     cx: &mut Cx,
     store: &LocalStore,
     registry: &Registry,
+    caller: Caller,
     Invocation { role, method, args }: &Invocation,
 ) -> Option<Reading> {
     let log = store.replicas.get(role).map(|replica| &replica.log);
@@ -167,6 +168,7 @@ fn begin(
         state_bytes: log.map_or(0, |log| log.state_bytes()),
         restored_in: store.restored_in(cx),
         probe: cx.probe,
+        client: Some(&store.principal(caller)),
     };
     registry.query_again(&log.map(|log| log.state()).unwrap_or_default(), &env, method, args)
 }

@@ -192,7 +192,7 @@ impl Membership {
         // Those who have just been removed are in no group any more.
         let changed = view.changed_members().unwrap_or_default();
         for member in changed.iter().filter_map(|&peer| view.member(peer)) {
-            if !member.is_listed() {
+            if !member.is_listed() || member.is_revoked() {
                 Message::Decided { version, hop: Hop::Delegated }.send_with(
                     cx,
                     member.address,

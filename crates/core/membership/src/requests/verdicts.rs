@@ -59,9 +59,11 @@ impl Verdicts {
     /// a later one has undone.
     pub fn may_be_over(&self, order: &Order, seen: ViewVersion) -> bool {
         match order {
-            Order::Drain(_) | Order::Undrain(_) | Order::Remove(_) | Order::DeclareRoles { .. } => {
-                seen < self.roster
-            }
+            Order::Drain(_)
+            | Order::Undrain(_)
+            | Order::Remove(_)
+            | Order::Revoke { .. }
+            | Order::DeclareRoles { .. } => seen < self.roster,
             // It carries its own date.
             Order::AcceptLoss { .. } => false,
             Order::DeclareLost(_) => seen < self.losses,

@@ -245,3 +245,20 @@ fn no_packet_of_a_guest_ends_the_member_or_gains_access() {
     }
     assert!(taken > 3000, "{taken}");
 }
+
+#[test]
+fn a_named_tokens_visit_lasts_only_while_the_member_takes_its_passes() {
+    let (mut mesh, pass) = (open(), Pass { token: [1; 32], ..PASS });
+    let (token, name) = (
+        token::TokenId::of(&pass.token),
+        Endpoint::Relayed { client: ClientId(8), via: PeerId(0) },
+    );
+    let mut session = visit(&mesh, 1, 0, pass);
+    for takes in [false, true, false] {
+        mesh.at(HOST, |paths, _| paths.take_passes(token, takes));
+        let request = wrapped(name, &Request::new(OpId(1), question(10)));
+        let (taken, _) =
+            give(&mut mesh, 50, &session.seal(Lane::Data, Flags::default(), [request].iter()));
+        assert_eq!(taken.first().map(|it| it.access), takes.then_some(Access::Named(token)));
+    }
+}

@@ -237,6 +237,8 @@ impl Owners {
                 {
                     self.shared.turned_away.note(&role, work.id.as_ref());
                     return caller.refuse(cx, epoch, refusal);
+                } else if !turns::pay_to_create(cx, ocx.store, caller, &work) {
+                    return;
                 }
             }
             if !self.consider(cx, ocx, &role) {

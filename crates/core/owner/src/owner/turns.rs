@@ -4,13 +4,17 @@ use super::activation::{Activation, Phase, config};
 use super::batches::{self, Taking};
 use super::{OwnerCx, Resource, Shared};
 use alloc::{borrow::Cow, format, sync::Arc, vec};
+use selvedge_access::Account;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, Record, Replica};
 use selvedge_holder::replication::DirectReply;
-use selvedge_role::{Control, Env, Error, Input, Lifecycle, Machine, Registry, Reply, State, Turn};
+use selvedge_role::{
+    Control, Env, Error, Growth, Input, Lifecycle, Machine, Registry, Reply, State, Turn,
+};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
-use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
+use selvedge_types::request::{CallId, Refusal, RequestKind, Response, RoundTrips};
+use selvedge_types::token::Principal;
+use selvedge_types::{Bytes, Cx, Duration, Generation, PeerId, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
@@ -57,8 +61,10 @@ pub fn query_unused(
         Some(held) if held.config.lacks_logs() => Response::Refused(Refusal::Incomplete),
         Some(_) => {
             let (wall_ms, seed, probe) = (cx.wall_ms, cx.rng.u64(), cx.probe);
+            let client = Some(&store.principal(caller));
             let restored_in = store.restored_in(cx);
-            let env = Env { role, generation, wall_ms, seed, state_bytes: 0, restored_in, probe };
+            let env =
+                Env { role, generation, wall_ms, seed, state_bytes: 0, restored_in, probe, client };
             Response::Reading {
                 generation,
                 result: registry.query(&State::new(), &env, method, args),
@@ -88,6 +94,14 @@ pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) ->
 
 fn steady_ms(cx: &Cx) -> u64 {
     (cx.now - Time(0)).as_millis() as u64
+}
+
+/// Says whether a call may go on to create its role, which counts against a quota.
+pub fn pay_to_create(cx: &mut Cx, store: &mut LocalStore, caller: Caller, work: &Work) -> bool {
+    let Some((payer, id)) = store.payer(caller).zip(work.id.clone()) else { return true };
+    let (invocation, round_trips) = (work.invocation.clone(), work.round_trips.clone());
+    let again = || (RequestKind::Call { invocation, id, round_trips }, Bytes::new());
+    store.pay(cx, (caller, payer), Account::of_new(&work.invocation.role), again)
 }
 
 fn no_memory(store: &LocalStore, holder: PeerId) -> Refusal {
@@ -136,9 +150,10 @@ impl Activation {
         }
         let shortened = self.prepare_discard(cx, store, shared, &work);
         let Work { invocation: Invocation { mut method, mut args, .. }, id, round_trips } = work;
+        let client = store.principal(caller);
         let Some(id) = id else {
             let now = Some(steady_ms(cx));
-            let (state, env) = self.prepare(cx, store);
+            let (state, env) = self.prepare(cx, store, Some(&client));
             let reply = (
                 self.generation,
                 shared.timed(|| shared.registry.query_at(now, &state, &env, &method, &args)),
@@ -153,8 +168,8 @@ impl Activation {
             );
         };
         let batch = batches::unpack(&id, &mut method, &mut args);
-        let turn =
-            self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
+        let input = Input::Call { id: &id, method: &method, args: &args };
+        let turn = self.compute_for(cx, store, shared, Some(&client), input);
         if self.is_declared && Control::named(&method) == Some(Control::Delete) && !turn.is_repeat {
             let why = format!("{} is declared; lower its kind's count first", self.role);
             return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
@@ -164,6 +179,27 @@ impl Activation {
         {
             shared.turned_away.note(&self.role, Some(&id));
             return caller.refuse(cx, self.gate.epoch, refusal);
+        }
+        if let Some(payer) = store.payer(caller)
+            && let Some(replica) = store.replicas.get(&self.role)
+        {
+            let growth = Growth::of(&replica.log.state(), &turn.writes);
+            let costs = Account::of_turn(&self.role, growth, cx.wall_ms);
+            let again = || {
+                let (role, method, args) = (self.role.clone(), method.clone(), args.clone());
+                let invocation = Invocation { role, method, args };
+                (
+                    RequestKind::Call {
+                        invocation,
+                        id: id.clone(),
+                        round_trips: round_trips.clone(),
+                    },
+                    Bytes::new(),
+                )
+            };
+            if !store.pay(cx, (caller, payer), costs, again) {
+                return;
+            }
         }
         let has_run = !turn.is_repeat && matches!(turn.reply, Some(Ok((_, Ok(_)))));
         if let Some(target) = shortened.filter(|_| has_run) {
@@ -253,6 +289,7 @@ impl Activation {
         &'a self,
         cx: &mut Cx<'c>,
         store: &'a LocalStore,
+        client: Option<&'a Principal>,
     ) -> (Cow<'a, Arc<State>>, Env<'a>) {
         assert!(self.phase == Phase::Running, "{} runs before it is activated", self.role);
         let Replica { seal, log, .. } =
@@ -266,6 +303,7 @@ impl Activation {
             state_bytes: log.state_bytes(),
             restored_in: store.restored_in(cx),
             probe: cx.probe,
+            client,
         };
         (log.state(), env)
     }
@@ -284,6 +322,17 @@ impl Activation {
         shared: &Shared,
         input: Input,
     ) -> Turn {
+        self.compute_for(cx, store, shared, None, input)
+    }
+
+    fn compute_for(
+        &mut self,
+        cx: &mut Cx,
+        store: &LocalStore,
+        shared: &Shared,
+        client: Option<&Principal>,
+        input: Input,
+    ) -> Turn {
         let is_crowded = input.brings_result()
             && (!self.crowded.is_empty()
                 || !store.has_memory_for_results(&self.role)
@@ -293,7 +342,7 @@ impl Activation {
             self.ask_about_memory(cx, store);
         }
         let machine = Machine { steady_ms: steady_ms(cx), has_memory, process: self.process };
-        let (state, env) = self.prepare(cx, store);
+        let (state, env) = self.prepare(cx, store, client);
         shared.timed(|| shared.registry.turn_on(machine, &state, &env, input))
     }
 

@@ -47,7 +47,7 @@ impl PeerState {
         arrival: &Arrival,
         caller: Caller,
         view: &View,
-        order: Order,
+        mut order: Order,
         seen: ViewVersion,
     ) {
         if matches!(order, Order::DeclareLost(_)) {
@@ -61,6 +61,8 @@ impl PeerState {
             || self.membership.may_be_over(&order, seen) && !cx.bug("order-outlives-its-answer");
         if may_be_over && view.has_order(&order) == Ok(false) {
             caller.refuse(cx, view.version(), Refusal::CatchingUp);
+        } else if let Err(refusal) = self.assure(cx, &mut order, given.at) {
+            caller.refuse(cx, view.version(), refusal);
         } else if self.orders.take(cx, view, caller, &order, None) {
             self.membership.take_order(cx, order, given);
         }

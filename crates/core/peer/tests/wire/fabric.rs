@@ -56,6 +56,8 @@ pub struct Fabric {
     /// The peer that each machine runs.
     pub names: [usize; PEERS],
     client: Option<Client>,
+    /// What the client has proved.
+    pub access: Access,
     deadlines: [Time; PEERS + 1],
     /// How long each machine has stood still with all its clocks.
     frozen_for: [Duration; PEERS + 1],
@@ -146,6 +148,7 @@ impl Fabric {
             net: Network::new(CLIENT + 1, Time(1)),
             names: std::array::from_fn(|node| node),
             client: None,
+            access: Access::Admin,
             disks: vec![Disk::new(seed); PEERS],
             boot_records: None,
             loading: None,
@@ -317,7 +320,7 @@ impl Fabric {
     }
 
     pub fn deliver(&mut self, Packet { from, to, frame }: Packet) {
-        let access = if from < PEERS { Access::Peer } else { Access::Admin };
+        let access = if from < PEERS { Access::Peer } else { self.access };
         self.receive(to, endpoint(from), access, frame);
     }
 

@@ -34,7 +34,7 @@ fn answer(fabric: &mut Fabric, area: Area, kind: RequestKind, order: Option<Orde
     fabric.stalled = Some((holder, area));
     let body = if kind.writes() { BYTES } else { Bytes::new() };
     let (epoch, portion) = (config.epoch, Portion::Whole);
-    let request = Request { op: OP, epoch, priority: 0, takedowns: 0, kind, portion };
+    let request = Request { op: OP, epoch, priority: 0, takedowns: 0, kind, portion, behalf: None };
     let history = fabric.peers[0].as_ref().unwrap().history();
     let sender = view.sent_in(history, Sender { peer: Some(asker), ..Sender::default() });
     let frame = Frame::new(sender, &request, body);

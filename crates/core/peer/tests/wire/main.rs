@@ -21,6 +21,7 @@ mod mutate;
 mod orders;
 mod refusals;
 mod restores;
+mod revoking;
 mod roles;
 mod rot;
 mod shelves;
@@ -31,6 +32,7 @@ mod stops;
 mod strays;
 mod stuck_effects;
 mod takedowns;
+mod tokens;
 mod transfers;
 mod unread_files;
 mod vanished;
@@ -196,7 +198,7 @@ fn assert_inert(frame: &Frame, out: &Outputs) {
         let envelope = frame.open().unwrap();
         let response = envelope.message().map(|answer: Answer| answer.response);
         envelope.protocol == Protocol::Follow
-            || response == Ok(Response::Refused(Refusal::Forbidden))
+            || matches!(response, Ok(Response::Refused(Refusal::Forbidden(_))))
     };
     let is_inert = out.sends.iter().all(|send| send.to == STRANGER && is_harmless(&send.frame))
         && out.disk.is_empty()

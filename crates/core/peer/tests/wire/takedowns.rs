@@ -155,7 +155,7 @@ fn a_holder_gives_the_record_of_a_files_parts_only_to_an_admin() {
     let cached = RequestKind::GetCached { hash, homes: 1, may_fetch: true };
     for kind in [RequestKind::Get(hash), RequestKind::Confirm(hash), cached] {
         let response = ask(&mut fabric, holder, Access::Write, request(kind));
-        assert_eq!(response, Response::Refused(Refusal::Forbidden));
+        assert!(matches!(response, Response::Refused(Refusal::Forbidden(_))), "{response:?}");
     }
     assert_eq!(
         ask(&mut fabric, holder, Access::Admin, request(RequestKind::Get(hash))),

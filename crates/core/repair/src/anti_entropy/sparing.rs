@@ -63,7 +63,8 @@ impl Sparing {
             lacking,
             ..CopyReports::default()
         };
-        is_spare &= is_given_up || member.owes.is_none() && view.need_of_slots(&reports).is_none();
+        is_spare &=
+            is_given_up || member.owes.is_none() && view.need_of_slots(&reports, &[]).is_none();
         store.may_skip_unreadable(is_spare);
         let question = AntiEntropyMessage::CanSpare(member.admitted);
         for peer in others().filter(|&peer| peer != me && view.is_up(peer)) {

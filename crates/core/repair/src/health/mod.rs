@@ -268,6 +268,18 @@ impl Health {
         heard.map(|(summary, _)| summary.copies()).unwrap_or_default()
     }
 
+    /// The same, if each of them has spoken within this time.
+    pub fn copies_within(
+        &self,
+        now: Time,
+        store: &LocalStore,
+        time: Duration,
+    ) -> Option<CopyReports> {
+        let now = self.clock.read(now);
+        let (summary, _) = self.gather.news(&store.view, now)?;
+        (now.saturating_sub(summary.oldest?.0) <= time).then(|| summary.copies())
+    }
+
     /// The fabric's health, as far as this peer has heard.
     pub fn verdict(&self, now: Time, store: &LocalStore, has_majority: bool) -> Verdict {
         let heard = self.gather.news(&store.view, self.clock.read(now)).filter(|_| has_majority);

@@ -1,7 +1,7 @@
 //! Clients' calls, each of which takes effect once however often it is sent.
 
 use super::expiry::answer_is_gone;
-use super::flows::Caller;
+use super::flows::ReplyTo;
 use super::layout::{self, Space};
 use super::pressure::Cause;
 use super::turn::Runner;
@@ -108,7 +108,7 @@ impl Runner<'_> {
                 let done = self.control(control, args, stamp.min(self.cx.env.wall_ms));
                 done.map(|()| Some(Bytes::from_static(b"null"))).map_err(Stop::from)
             }
-            None => self.invoke(method, args, || Caller::Client(id.clone())),
+            None => self.invoke(method, args, || ReplyTo::Client(id.clone())),
         };
         if let (CallId::Key(_), Err(Stop::Failed(error))) = (id, &invoked) {
             // The steps of an async method stand though it fails, but it reads its argument first.

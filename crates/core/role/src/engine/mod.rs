@@ -6,6 +6,7 @@ mod calls;
 pub(crate) mod custody;
 mod expiry;
 pub(crate) mod flows;
+pub(crate) mod growth;
 mod invariants;
 mod kept_replies;
 pub(crate) mod layout;

@@ -1,6 +1,6 @@
 //! Durable timers, ordered by when they are due and found by name.
 
-use super::flows::Caller;
+use super::flows::ReplyTo;
 use super::layout::{self, Space};
 use super::messages::Subject;
 use super::overlay::{Direction, Span};
@@ -213,7 +213,7 @@ impl Runner<'_> {
     /// Makes a timer's call, and says why if it took no effect.
     pub(crate) fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
         let result = self.as_timer(name, |it| match call.role == *it.cx.env.role {
-            true => it.invoke_for_role(&call.method, &call.args, Caller::Nobody).map(drop),
+            true => it.invoke_for_role(&call.method, &call.args, ReplyTo::Nobody).map(drop),
             false => {
                 it.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
             }

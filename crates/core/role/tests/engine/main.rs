@@ -6,6 +6,7 @@ mod absence;
 mod answers;
 mod attributes;
 mod between_builds;
+mod callers;
 mod calls;
 mod club;
 mod compile_errors;

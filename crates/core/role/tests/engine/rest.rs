@@ -184,6 +184,7 @@ fn a_client_plants_no_field() {
 fn nor_does_it_through_an_async_method_or_read_one_there_or_in_a_query() {
     let mut world = shop(7);
     let env = Env {
+        client: None,
         role: &id("shop/a"),
         generation: Default::default(),
         wall_ms: 0,

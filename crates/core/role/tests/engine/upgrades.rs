@@ -159,8 +159,16 @@ fn a_migration_runs_once_and_shuts_out_older_builds() {
     assert!(matches!(world.send(&call, Old::at(0).change()), Some(Err(Refusal::NeedsOperator(_)))));
     let (role, probe) = (id("shop/0"), Default::default());
     let (generation, wall_ms, seed, state_bytes, restored_in) = Default::default();
-    let env =
-        Env { role: &role, generation, wall_ms, seed, state_bytes, restored_in, probe: &probe };
+    let env = Env {
+        role: &role,
+        generation,
+        wall_ms,
+        seed,
+        state_bytes,
+        restored_in,
+        probe: &probe,
+        client: None,
+    };
     let read = build::<New>().query(&world.roles[&role].state, &env, "dump", &Default::default());
     assert!(matches!(read, Err(Error::Suspended(_))), "a read is to be tried again too");
     assert_eq!(world.call(Old::at(1).change()), Ok(()), "the failed migration changed nothing");

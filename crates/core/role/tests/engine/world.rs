@@ -4,6 +4,7 @@ use selvedge_role::{
     Call, Effect, Env, Error, Input, Machine, Registry, Reply, Result, State, Turn, outbox,
 };
 use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::token::Principal;
 use selvedge_types::{Bytes, Fence, Generation, Hash, Probe, Rng, RoleId};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,8 @@ pub struct World {
     /// How far the wall clock is ahead of `now`.
     pub clock_error: i64,
     pub has_memory: bool,
+    /// Who makes the calls.
+    pub client: Option<Principal>,
     pub rng: Rng,
     pub warnings: Vec<String>,
     resolved: Vec<(CallId, Result<Bytes>)>,
@@ -50,6 +53,7 @@ impl World {
         World {
             registry,
             builds: BTreeMap::new(),
+            client: Some(Principal::Writer),
             roles,
             now,
             clock_error,
@@ -68,7 +72,10 @@ impl World {
             self.fail_over(role);
         }
         let owned = self.roles.get_mut(role).unwrap();
+        let is_clients =
+            matches!(input, Input::Call { id: CallId::Session { .. } | CallId::Key(_), .. });
         let env = Env {
+            client: self.client.as_ref().filter(|_| is_clients),
             role,
             generation: owned.generation,
             wall_ms: self.now.saturating_add_signed(self.clock_error),

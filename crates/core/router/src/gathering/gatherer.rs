@@ -8,7 +8,7 @@ use super::choice::{batch_interval, count};
 use crate::health::{CUT_AFTER, Health};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::net::{Endpoint, LONGEST_SEND_INTERVAL, Lane};
+use selvedge_types::net::{Access, Endpoint, LONGEST_SEND_INTERVAL, Lane};
 use selvedge_types::operation::{Done, Invocation, Outcome};
 use selvedge_types::request::{
     Answer, CallId, Refusal, Request, RequestKind, Response, RoundTrips,
@@ -43,6 +43,8 @@ pub struct Consignment {
     pub invocation: Invocation,
     /// `None` for a read.
     pub id: Option<CallId>,
+    /// What the client has proved, unless a peer asks for itself.
+    pub behalf: Option<Access>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +63,7 @@ impl Caller {
 pub struct Read {
     pub id: u64,
     pub invocation: Invocation,
+    pub behalf: Option<Access>,
 }
 
 /// What the router is to do after a batch has left.
@@ -90,8 +93,8 @@ impl Known<'_> {
     }
 }
 
-/// One operation's call, by its caller and its number there, or a read, whoever asks for it.
-type Work = (Invocation, Option<(CallId, Endpoint, u64)>);
+/// One operation's call, by its caller and its number there, or a read, whoever asks with that token.
+type Work = (Invocation, Option<(CallId, Endpoint, u64)>, Option<Access>);
 
 #[derive(Clone, Debug, Default)]
 struct Role {
@@ -121,7 +124,7 @@ pub struct Gatherer {
 impl Gatherer {
     /// Puts a request in its role's next batch.
     pub fn take(&mut self, cx: &mut Cx, known: Known, request: Consignment) {
-        let Consignment { from, op, invocation, id } = request;
+        let Consignment { from, op, invocation, id, behalf } = request;
         let (caller, name) = (Caller { to: from, op }, invocation.role.clone());
         if self.waiting >= MOST_WAITING {
             return caller.answer(cx, BUSY);
@@ -137,7 +140,7 @@ impl Gatherer {
                 Response::Coming { idle_ms: idle.as_millis().try_into().unwrap_or(u16::MAX) },
             );
         }
-        let work = (invocation, id.map(|id| (id, from, op.number())));
+        let work = (invocation, id.map(|id| (id, from, op.number())), behalf);
         let running = match work.1 {
             Some(_) if role.owner == known.view.owner(&name) => {
                 role.sent.get(&work).and_then(|id| self.passed.get_mut(id))
@@ -179,7 +182,7 @@ impl Gatherer {
                 self.send_calls(cx, known, &mut role, &mut new_id);
                 for work in role.reads.drain(..) {
                     let (id, callers) = (new_id().0, role.callers.remove(&work));
-                    departed.reads.push(Read { id, invocation: work.0.clone() });
+                    departed.reads.push(Read { id, invocation: work.0.clone(), behalf: work.2 });
                     self.passed.insert(id, (work, callers.unwrap_or_default()));
                 }
                 let interval = known.send_interval(cx.now, &name);
@@ -227,12 +230,16 @@ impl Gatherer {
         let admitted = usize::from(u16::MAX - health.shed_below(cx.now, owner));
         let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
-            let ((key, op), (invocation, Some((id, ..)))) = (new_id(), work.clone()) else {
+            let ((key, op), (invocation, Some((id, ..)), behalf)) = (new_id(), work.clone()) else {
                 continue;
             };
             let kind = RequestKind::Call { invocation, id, round_trips: RoundTrips::new() };
-            let request =
-                Request { epoch: view.version(), priority: u16::MAX, ..Request::new(op, kind) };
+            let request = Request {
+                epoch: view.version(),
+                priority: u16::MAX,
+                behalf,
+                ..Request::new(op, kind)
+            };
             cx.send(to, Lane::Data, &request);
             role.sent.insert(work.clone(), key);
             role.expiries.push_back((cx.now + CALL_LIFE, key));

@@ -23,7 +23,8 @@ fn gathered(is_hot: bool) -> Response {
 /// Gives the router a client's request, as a peer does.
 fn consign(gatherer: &mut Caller, op: u64, args: &'static str, id: Option<&str>) {
     let (from, id) = (Endpoint::Client(ClientId(op)), id.map(|key| CallId::Key(key.into())));
-    let request = Consignment { from, op: OpId(op), invocation: invocation(args), id };
+    let request =
+        Consignment { from, op: OpId(op), invocation: invocation(args), id, behalf: None };
     gatherer.act(|router, cx| router.gather(cx, request));
 }
 

@@ -141,6 +141,11 @@ impl View {
         self.body.deletions.pins.iter().map(|(id, pin)| (*id, pin))
     }
 
+    /// The pin, if it is live.
+    pub fn pin(&self, pin: PinId) -> Option<&Pin> {
+        self.body.deletions.pins.get(&pin)
+    }
+
     /// The live pin with this name, among those of `role` or of people.
     pub fn find_pin(&self, role: Option<&RoleId>, name: &str) -> Option<PinId> {
         self.body.deletions.find(role, name)

@@ -36,7 +36,7 @@ impl View {
     /// Tells for any member why it can't be removed without its own word. The slots are looked at
     /// once, and only if that is needed.
     pub fn needs<'a>(&'a self, reports: &'a CopyReports) -> impl Fn(PeerId) -> Option<Need> + 'a {
-        let of_slots = core::cell::LazyCell::new(|| self.need_of_slots(reports));
+        let of_slots = core::cell::LazyCell::new(|| self.need_of_slots(reports, &[]));
         move |peer| {
             let member = self.member(peer).filter(|it| it.incarnation.is_some())?;
             if !member.is_out_of_reach() || self.is_given_up(peer) {
@@ -48,19 +48,29 @@ impl View {
     }
 
     /// No view says who once held a slot, so any member may have a leftover of any that has moved.
-    pub fn need_of_slots(&self, CopyReports { seen, lacking, .. }: &CopyReports) -> Option<Need> {
-        let has_moved = |slot| self.row(slot).is_some_and(|row| row.placed() > ViewVersion(1));
+    /// The members that are `going` take their own slots' copies along too.
+    pub fn need_of_slots(
+        &self,
+        CopyReports { seen, lacking, .. }: &CopyReports,
+        going: &[PeerId],
+    ) -> Option<Need> {
+        let is_at_stake = |slot| {
+            self.row(slot).is_some_and(|row| {
+                row.placed() > ViewVersion(1) || row.members().any(|it| going.contains(&it))
+            })
+        };
         let named = self.lost_chunks().map(|(name, _)| name.slot(self.slot_count()));
-        let lost = named.chain(self.slots_with_unnamed_losses()).find(|&slot| has_moved(slot));
+        let lost = named.chain(self.slots_with_unnamed_losses()).find(|&slot| is_at_stake(slot));
         let vouches = |peer: &&PeerId| {
             self.member(**peer).is_some_and(|it| !it.is_out_of_reach() && it.since <= *seen)
                 && !lacking.contains(peer)
+                && !going.contains(peer)
         };
         let mut short = self.rows().filter(|&(slot, row)| {
             // A move fills its new holder first, but a refill does not.
             let is_outdated = row.rare().is_some_and(|rare| rare.refilled > *seen);
             let is_short = row.holders().iter().filter(vouches).count() < 2;
-            has_moved(slot) && (is_outdated || is_short || !row.missing().is_empty())
+            is_at_stake(slot) && (is_outdated || is_short || !row.missing().is_empty())
         });
         lost.map(Need::LostChunks).or_else(|| short.next().map(|(slot, _)| Need::FewCopies(slot)))
     }

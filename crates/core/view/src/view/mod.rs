@@ -18,6 +18,7 @@ mod old_addresses;
 mod owner;
 mod partings;
 mod recall;
+mod revoked;
 mod roster_edits;
 mod row;
 mod slot_edits;
@@ -92,6 +93,8 @@ struct Body {
     skip: Option<Arc<backups::Skip>>,
     beginnings: Arc<beginnings::Beginnings>,
     old_addresses: Arc<old_addresses::OldAddresses>,
+    /// The hosts that are shut out.
+    revoked: Arc<BTreeSet<SmolStr>>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

@@ -57,7 +57,7 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 /// Follows those. From rules 5 on, the partings and the accepted losses follow it.
 type Uplinks = Vec<(PeerId, Uplink)>;
 
-/// Follows those from rules 6 on: the anchors and the first disks. The cold starts follow it.
+/// Follows those from rules 6 on: the anchors and the first disks. The cold starts and the revoked hosts follow it.
 type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>)>;
 
 /// Follows those, unless it and the next are empty.
@@ -111,6 +111,7 @@ impl View {
                     let all = all.map(|(peer, it)| (peer, it.anchor.clone(), it.first_disk));
                     let places = all.filter(|it| it.1.is_some() || it.2.is_some());
                     bytes = encode(&(places.collect::<Places>(), &self.body.beginnings), bytes);
+                    bytes = encode(&self.body.revoked, bytes);
                 }
                 let all = (0..).map(PeerId).zip(members.iter());
                 let dead = all.filter_map(|(peer, it)| it.may_be_dead.then_some(peer));
@@ -178,13 +179,15 @@ impl View {
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
         let (mut partings, mut skip, mut old_addresses, mut beginnings) = Default::default();
+        let mut revoked = Arc::default();
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
         }
         if header.rules >= 6 {
             let places: Places;
-            ((places, beginnings), rest) = take_addition(rest, &header).map_err(damaged)?;
+            ((places, beginnings, revoked), rest) =
+                take_addition(rest, &header).map_err(damaged)?;
             for (peer, anchor, first_disk) in places {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the place of no member".into()));
@@ -250,6 +253,7 @@ impl View {
             skip,
             beginnings,
             old_addresses,
+            revoked,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -377,6 +381,7 @@ impl Body {
             declared: Arc::new(declared),
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
+            revoked: Arc::default(),
             lone_starts: Arc::default(),
             partings: Arc::default(),
             skip: None,
@@ -411,6 +416,7 @@ impl Body {
         let covered = self.past().iter().fold(covered, |covered, it| encode(it, covered));
         let covered =
             if self.header.rules >= 6 { encode(&self.beginnings, covered) } else { covered };
+        let covered = self.revoked.iter().fold(covered, |covered, it| encode(it, covered));
         View {
             digest: Hash::of(&covered),
             body: self,

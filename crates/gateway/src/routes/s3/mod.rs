@@ -58,7 +58,8 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
         Method::OPTIONS => return Ok(public::preflight()),
         _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
     }
-    let mut datasets = datasets::of(gateway).await.map_err(failed)?;
+    let mut datasets =
+        datasets::of(gateway, &crate::auth::Granted::STRANGER).await.map_err(failed)?;
     datasets.0.is_for_stranger = true;
     let matters = |pair: &&str| {
         let pair = pair.to_ascii_lowercase();

@@ -327,8 +327,10 @@ impl Director {
                 return self.end(peer, Action::PowerLoss(peer), Disk::Kept);
             }
             (FaultKind::Stop, _) => return self.end(peer, Action::Stop(peer), Disk::Kept),
-            (FaultKind::Leave, _) if is_up => {
-                self.end(peer, Action::Leave(peer), Disk::Kept);
+            (FaultKind::Leave | FaultKind::Revoke, _) if is_up => {
+                let action =
+                    if fault.kind == FaultKind::Leave { Action::Leave } else { Action::Revoke };
+                self.end(peer, action(peer), Disk::Kept);
                 // It is not held down, so a crash that is aimed at it ends with a restart.
                 self.holds[peer].down -= 1;
                 return None;
@@ -388,7 +390,7 @@ impl Director {
 
     /// Ends the peer's process with `action`, unless it has ended already.
     fn end(&mut self, peer: usize, action: Action, disk: Disk) -> Option<Cue> {
-        let is_orderly = matches!(action, Action::Stop(_) | Action::Leave(_));
+        let is_orderly = matches!(action, Action::Stop(_) | Action::Leave(_) | Action::Revoke(_));
         match self.conditions.peers[peer].process {
             Process::Paused if is_orderly => {
                 self.order(Action::Resume(peer));

@@ -3,6 +3,7 @@
 mod addresses;
 mod growth;
 mod options;
+mod terms;
 mod volume;
 
 use crate::Program;
@@ -42,7 +43,7 @@ const LOG_LINES: usize = 1024;
 ///
 /// SIGTERM or SIGINT stops it in order, once its HTTP requests have ended. A second one cuts those
 /// off. SIGUSR2 makes it leave the fabric for good, and SIGHUP makes it read its HTTPS certificate
-/// again. It exits with 3 if the fabric has removed it.
+/// again. It exits with 3 if the fabric has removed it, or revoked its host.
 #[derive(clap::Args)]
 pub struct Args {
     /// A TOML file with any of the options below. Flags and the environment override it.
@@ -122,16 +123,18 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         "--max-upload must be at least {LEAST_UPLOAD}, since heartbeats and votes can't wait"
     );
     let limits = Limits::default();
+    let credentials = Credentials::load(credentials)?;
+    let (size, weight) = terms::share(options, &credentials.terms);
     Ok(Settings {
-        credentials: Credentials::load(credentials)?,
         dir: options.dir.clone().context("give the data folder with --dir")?,
-        site: options.site.as_ref().context("give the peer's site with --site")?.into(),
+        site: terms::site(options, &credentials.terms)?,
+        credentials,
         listen: addresses.listen,
         advertise: addresses.advertise,
         anchor: addresses.anchor.clone(),
         seeds: addresses.seeds.clone(),
-        size: options.size.map(|size| size.0),
-        weight: options.weight.unwrap_or(1),
+        size,
+        weight,
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
         memory_bytes: (options.memory_mib).map_or_else(
             || selvedge_live::available_memory() / args.one_of,

@@ -17,7 +17,7 @@ pub struct Options {
     /// The data folder. A peer whose folder is empty joins through its seeds.
     #[arg(long, env = "SELVEDGE_PEER_DIR")]
     pub dir: Option<PathBuf>,
-    /// Names the peers that may fail together with this one.
+    /// Names the peers that may fail together with this one [default: as its credentials fix it]
     #[arg(long, env = "SELVEDGE_PEER_SITE")]
     pub site: Option<String>,
     /// Where to listen for peers and native clients [default: 127.0.0.1:7000]

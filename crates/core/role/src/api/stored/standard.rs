@@ -11,6 +11,7 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddr
 use core::num::{NonZero, Saturating, Wrapping};
 use core::ops::{Bound, Range, RangeFrom, RangeInclusive, RangeTo};
 use core::{cmp::Reverse, mem};
+use selvedge_types::token::{Author, Caller, Grant, TokenId};
 use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, PinId, RoleId, SmolStr, file};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -44,6 +45,7 @@ leaves!(true: bool, char, String, Box<str>, Rc<str>, Arc<str>, Cow<'static, str>
 leaves!(true: Bytes, Hash, PinId, Generation, Duration);
 leaves!(false: Value, serde_json::Number, serde_json::Map<String, Value>);
 leaves!(false: file::Part, file::ChunkList, Error, RoleId, Fence, CString);
+leaves!(false: Author, Caller, Grant, TokenId);
 leaves!(false: IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6);
 
 macro_rules! floats {

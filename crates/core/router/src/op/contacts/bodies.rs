@@ -401,9 +401,9 @@ impl Run<'_, '_> {
             let next = offset + self.part_size(to, total - offset);
             self.flows.up.launch(now, (op.0, peer, offset), to, Stage::Bulk, next - offset);
             self.set_progress(peer, Progress { next, ..progress });
-            let portion = progress.next_part(total);
+            let (portion, behalf) = (progress.next_part(total), self.contacts.behalf);
             let request =
-                Request { epoch, priority: u16::MAX, portion, ..Request::new(op, kind()) };
+                Request { epoch, priority: u16::MAX, portion, behalf, ..Request::new(op, kind()) };
             self.send(peer, now, Lane::Bulk, &request, cut(self.cx.probe, body, offset..next));
             self.excuse(peer, op, LOOK_AGAIN / 2);
         }

@@ -70,6 +70,8 @@ struct Contact {
 pub(crate) struct Contacts {
     /// What a read says of itself to holders.
     pub sharing: selvedge_types::request::Sharing,
+    /// The client that a peer does it for.
+    pub behalf: Option<selvedge_types::net::Access>,
     list: ArrayVec<Contact, 5>,
     attempts: u8,
     /// So many attempts were made for another task.
