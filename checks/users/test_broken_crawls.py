@@ -1,5 +1,7 @@
-"""A mirror that meets a fault amid its crawl fails, and keeps its files."""
+"""A mirror that meets a fault amid its crawl fails and keeps its files, or else gets no list."""
 
+import re
+import shlex
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
@@ -13,7 +15,7 @@ import urllib3
 from selvedge_client import Client
 
 from .conftest import LIMIT_S, Fabric
-from .test_mirrors import publish
+from .test_mirrors import cache, publish  # noqa: F401
 from .test_s3 import contents, run, selvedge
 
 pytestmark = pytest.mark.usefixtures("s3_user")
@@ -79,7 +81,7 @@ def crawl(fabric: Fabric, tool: str, fault: str) -> tuple[bool, dict[str, bytes]
 
 
 @pytest.mark.parametrize("fault", ["retired", "private", "away"])
-@pytest.mark.parametrize("tool", ["rclone", "wget", "rclone-s3", "aws-s3"])
+@pytest.mark.parametrize("tool", ["wget", "rclone-s3", "aws-s3"])
 def test_a_fault_amid_a_crawl_takes_no_file_from_a_mirror(
     fabric: Fabric, tool: str, fault: str
 ) -> None:
@@ -90,9 +92,63 @@ def test_rclone_keeps_its_files_over_s3_if_the_gateway_dies(fabric: Fabric) -> N
     assert crawl(fabric, "rclone-s3", "dead") == (True, OLD)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-@pytest.mark.parametrize(("tool", "fault"), [("rclone", "dead"), ("lftp", "retired")])
-def test_known_issue_rclone_and_lftp_ignore_a_failed_head(
-    fabric: Fabric, tool: str, fault: str
+def refusal(command: list[str]) -> str:
+    """What a mirror says as it fails. It must leave an old copy as it was."""
+    Path("copy").mkdir(exist_ok=True)
+    for name, data in OLD.items():
+        Path("copy", name).write_bytes(data)
+    ended = subprocess.run(command, capture_output=True, text=True, check=False, timeout=LIMIT_S)
+    assert ended.returncode and contents(Path("copy")) == OLD
+    return ended.stderr
+
+
+@pytest.mark.parametrize(("door", "is_proxied"), [("http", False)])
+@pytest.mark.parametrize("tool", ["rclone", "lftp"])
+def test_tools_that_ignore_a_failed_head_get_no_list(
+    fabric: Fabric,
+    cache: str,  # noqa: F811
+    tool: str,
 ) -> None:
-    assert crawl(fabric, tool, fault) == (True, OLD)
+    publish(fabric, {"a.csv": b"newer", "c.csv": b"new"})
+    for address in [fabric.peers[0]["http"], cache]:
+        for path in ["", "obs/", "obs/1/", "obs/1", "obs/latest/", "obs/9/", "none/1/"]:
+            url = f"http://{address}/d/{path}"
+            command = [
+                it.replace(f"http://{address}/d/obs/1/", url) for it in mirror(tool, address, 1)
+            ]
+            # The cache now has the list, as it is for each tool's own `Accept`.
+            for headers in [{}, {"Accept": "*/*"}]:
+                for kept in [url, f"http://{address}/"]:
+                    urllib3.request("GET", kept, headers=headers, timeout=LIMIT_S)
+            assert "selvedge dataset fetch" in refusal(command)
+        assert urllib3.request("GET", f"http://{address}/d/obs/1/").status == 200
+
+
+@pytest.mark.parametrize("tool", ["rclone", "lftp"])
+def test_the_commands_in_the_refusal_make_the_mirror(fabric: Fabric, tool: str) -> None:
+    publish(fabric, {"it's a;b/a.csv": b"newer"})
+    command = mirror(tool, fabric.peers[0]["http"], 1)
+    command = [it.replace("/obs/1/", "/obs/1/it%27s%20a%3Bb/") for it in command]
+    for which in range(2):
+        advised = shlex.split(re.findall("`(.*?)`", refusal(command))[which])
+        if advised[0] == "selvedge":
+            selvedge(fabric, *advised[2:])
+        else:
+            run(*(it.replace("//S3", f"//{fabric.peers[0]['s3']}") for it in advised))
+        assert contents(Path("copy")) == {"a.csv": b"newer"}
+
+
+def test_rclone_reads_no_list_under_another_name(fabric: Fabric) -> None:
+    for files in [["c.csv"], [f"{it}.csv" for it in range(1100)]]:
+        number = publish(fabric, dict.fromkeys(files, b"new"))
+        refusal([*mirror("rclone", fabric.peers[0]["http"], number), "--user-agent=Mozilla/5.0"])
+
+
+def test_rclone_still_copies_the_files_that_it_is_told_of(fabric: Fabric) -> None:
+    url = f"{fabric.url(0)}/d/obs/{publish(fabric, OLD)}/"
+    Path("names").write_text("a.csv\nb.csv\n")
+    options = ["--retries=1", "--files-from=names", "--no-traverse", "--http-url", url]
+    run("rclone", "copy", *options, ":http:", "copy")
+    assert contents(Path("copy")) == OLD
+    publish(fabric, {"c.csv": b"new"}, keep=1)
+    refusal(["rclone", "sync", *options, ":http:", "copy"])

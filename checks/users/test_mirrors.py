@@ -69,10 +69,10 @@ def test_wget_copies_all_under_a_link_to_a_folder_and_ends(fabric: Fabric, cache
         assert copy == {"d/obs/1/links/now/inner/data": b"data"}
 
 
-def test_rclone_copies_all_of_a_wide_folder_over_http(fabric: Fabric) -> None:
+def test_a_wide_folder_is_listed_whole_over_http(fabric: Fabric) -> None:
     files = {f"{it}.csv": b"%d" % it for it in range(1100)} | {"z/last": b"last"}
     url = f"{fabric.url(0)}/d/obs/{publish(fabric, files)}/"
-    run("rclone", "sync", "--http-url", url, ":http:", "copy")
+    run("wget", "-qr", "-np", "-nH", "--cut-dirs=3", "-Rindex*", "-Pcopy", url)
     assert contents(Path("copy")) == files
     for accepted in ["*/*", "text/html,*/*", "text/html, application/json;q=0.5"]:
         whole = urllib3.request("GET", url, headers={"Accept": accepted}, timeout=LIMIT_S)
@@ -129,7 +129,7 @@ def test_wget_gets_all_names_though_it_asks_as_a_browser_does(fabric: Fabric) ->
     assert len(list(Path("flat").glob("[0-9]*.csv"))) == 510
 
 
-@pytest.mark.parametrize("tool", ["wget", "rclone", "lftp", "aws", "rclone-s3"])
+@pytest.mark.parametrize("tool", ["wget", "aws", "rclone-s3"])
 def test_mirrors_follow_links_as_find_does(fabric: Fabric, tool: str) -> None:
     for name in ["real/data", "other/more", "z", "current.txt"]:
         Path("tree", name).parent.mkdir(parents=True, exist_ok=True)
@@ -139,11 +139,8 @@ def test_mirrors_follow_links_as_find_does(fabric: Fabric, tool: str) -> None:
         Path("tree", link).parent.mkdir(exist_ok=True)
         Path("tree", link).symlink_to(target)
     selvedge(fabric, "publish", "obs", "tree", "--public")
-    url = f"{fabric.url(0)}/d/obs/1/"
     commands = {
         "wget": [*manual("wget", fabric.peers[0]["http"], 1), "-qnH", "--cut-dirs=3", "-Pcopy"],
-        "rclone": ["rclone", "sync", "--http-url", url, ":http:", "copy"],
-        "lftp": ["lftp", "-c", f"open {url}; mirror . copy"],
         "aws": manual("aws", fabric.peers[0]["s3"], 1),
         "rclone-s3": rclone(fabric, 1),
     }
@@ -521,8 +518,16 @@ def test_a_mirror_of_all_datasets_keeps_those_whose_catalog_is_away(fabric: Fabr
     assert len(set(homes.values())) > 1
     for name in homes:
         client.datasets.publish(name, {"file": b"1"}, public=True)
-    sync = ["rclone", "sync", "--retries=1", "--low-level-retries=1", "--http-url"]
-    sync += [f"{fabric.url(0)}/d/", ":http:", "copy"]
+    sync = [
+        "wget",
+        "-qrN",
+        "-np",
+        "-nH",
+        "--cut-dirs=1",
+        "-Rindex*",
+        "-Pcopy",
+        f"{fabric.url(0)}/d/",
+    ]
     run(*sync)
     client.suspend(f"dataset-catalog/{homes['a']}")
     assert subprocess.run(sync, check=False, timeout=LIMIT_S).returncode

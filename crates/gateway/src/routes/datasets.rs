@@ -4,7 +4,7 @@ pub mod downloads;
 pub mod file;
 mod folder;
 mod latest;
-pub mod rclone;
+pub mod mirrors;
 pub mod whole;
 
 use super::listing::{self, Row};
@@ -154,10 +154,16 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     let [name, version, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
     let name = &*super::decode(name)?;
     if name.is_empty() {
-        return all(&datasets, head).await;
+        return match mirrors::refuse_list(head, None) {
+            Some(refusal) => Ok(refusal),
+            None => all(&datasets, head).await,
+        };
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
     let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
+    if let Some(refusal) = mirrors::refuse_list(head, Some(&address)) {
+        return Ok(refusal);
+    }
     let number = address.version.or(latest::number_in_query(head)?);
     let dataset = match stranger {
         Some(refusal) => datasets.resolve_public(name, number).await?.ok_or(refusal)?,

@@ -8,6 +8,10 @@ use serde_json::{Value, json};
 
 pub const HTML: &str = "text/html; charset=utf-8";
 
+/// The same type, in a legal spelling that rclone fails on. That holds where it goes by another name,
+/// or gets a list that a cache has kept for someone else.
+const HTML_NOT_FOR_RCLONE: &str = "text/html ; charset=utf-8";
+
 /// What comes before and after the lines of a list in HTML.
 pub const TOP: &str = "<!doctype html>\n<title>Datasets</title>\n<pre>\n";
 pub const BOTTOM: &str = "</pre>\n";
@@ -77,9 +81,10 @@ pub fn reply(
 ) -> Reply {
     let mut reply = match is_json(head) {
         true => reply::json(&json!({ what: Vec::from_iter(rows.map(|row| row.1)), "next": next })),
-        false => reply::bytes(HTML, html(rows, next)),
+        false if wants_page(head) => reply::bytes(HTML, html(rows, next)),
+        false => reply::bytes(HTML_NOT_FOR_RCLONE, html(rows, next)),
     };
-    reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept"));
+    reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept, User-Agent"));
     // Otherwise wget saves it over the folder's own `index.html`.
     let name = HeaderValue::from_static("inline; filename=selvedge-index.html");
     reply.headers_mut().insert(CONTENT_DISPOSITION, name);

@@ -66,6 +66,12 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
             exchange.route = if count > 2 { "dataset_get" } else { "datasets" };
             Ok(Box::pin(datasets::answer(gateway, on, &head)).await)
         }
+        // lftp mirrors this page if it can't enter the folder that it was given, and deletes all else.
+        _ if segments == [""]
+            && let Some(refusal) = datasets::mirrors::refuse_list(&head, None) =>
+        {
+            Ok(refusal)
+        }
         true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,
         false => route(gateway, on, &head, segments, body, &mut exchange.route).await,
     };
@@ -81,7 +87,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     if is_public {
         public::share(&mut reply);
     }
-    datasets::rclone::defer_failure(&head, gateway.metrics.observe(exchange, &head.method, reply))
+    gateway.metrics.observe(exchange, &head.method, reply)
 }
 
 /// Such a reader can't get past the site's cache, or any browser's reload would.
