@@ -1,26 +1,18 @@
 //! The build to ship.
 
-use selvedge::{Context, Map, Program, Rest, Result, role, stored};
-use std::collections::VecDeque;
-
-#[stored]
-struct Sale {
-    total: u64,
-    /// A new field. Only this build gives receipts.
-    receipt: Option<u64>,
-}
+use selvedge::{Context, Map, Program, Result, role, stored};
 
 /// Takes money.
 #[stored]
 #[derive(Default)]
 pub struct Till {
     cents: u64,
-    recent: VecDeque<Sale>,
     /// A new field.
     receipts: u64,
 }
 
-const OLDER: Map<u64, Sale> = Map::new("older");
+/// A new map, with each receipt's number under the total that it shows.
+const RECEIPTS: Map<u64, u64> = Map::new("receipts");
 
 /// What a till has done.
 #[stored(closed)]
@@ -30,7 +22,7 @@ pub struct Report {
     pub cents: u64,
     /// How many receipts it has given.
     pub receipts: u64,
-    /// Whether its sales still have them all, in their order.
+    /// Whether it still has them all, in their order.
     pub is_whole: bool,
 }
 
@@ -39,20 +31,15 @@ impl Till {
     /// Gives the new total.
     pub fn sell(&mut self, cx: &mut Context, cents: u64) -> u64 {
         self.cents += cents;
-        let receipt = Some(self.receipts);
+        RECEIPTS.insert(cx, &self.cents, &self.receipts);
         self.receipts += 1;
-        self.recent.push_front(Sale { total: self.cents, receipt, rest: Rest::NONE });
-        for sale in self.recent.drain(self.recent.len().min(3)..) {
-            OLDER.insert(cx, &sale.total, &sale);
-        }
         self.cents
     }
 
     /// A new method, which may be used once every peer has it.
     pub fn report(&self, cx: &Context) -> Result<Report> {
-        let older = OLDER.iter(cx).map(|it| Ok(it?.1)).collect::<Result<Vec<_>>>()?;
-        let kept = older.iter().chain(self.recent.iter().rev()).filter_map(|sale| sale.receipt);
-        let is_whole = kept.eq(0..self.receipts);
+        let kept = RECEIPTS.iter(cx).map(|it| Ok(it?.1)).collect::<Result<Vec<_>>>()?;
+        let is_whole = kept.into_iter().eq(0..self.receipts);
         Ok(Report { cents: self.cents, receipts: self.receipts, is_whole })
     }
 }

@@ -1,5 +1,7 @@
 # A turn that would lose a newer build's field waits
 
+[A stricter rule](a-turn-writes-only-the-record-that-it-has-seen.md) has replaced points 2 to 4 below.
+
 [Stored types](stored-types.md) left two slips that [seemed beyond any rule](../../bugs/roles/raw-json-set-later-fields.md#what-no-rule-can-do).
 An old build that rebuilt a record with `Rest::NONE` dropped its newer fields, and a client's raw JSON could set them. Each had an expected failure.
 

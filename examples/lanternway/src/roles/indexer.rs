@@ -14,7 +14,7 @@ pub fn release_options() -> Options {
 }
 
 /// One version of a dataset, as the mesh knows it.
-#[stored]
+#[stored(removed = "manifest", removed = "pin")]
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Release {
     /// Its number.

@@ -37,7 +37,13 @@ pub const LEASE: Duration = Duration::from_secs(40);
 pub(crate) const PAGE: usize = 1000;
 
 /// The role that has the versions of a sixteenth of the datasets.
-#[stored(crate = selvedge_role)]
+#[stored(
+    crate = selvedge_role,
+    removed = "doubted",
+    removed = "is_stepping",
+    removed = "met_hole",
+    removed = "moving"
+)]
 #[derive(Debug, Default)]
 pub struct Catalog {
     /// What publishers write under.

@@ -56,6 +56,7 @@ impl Context<'_> {
 
     pub(crate) fn post_outside(&mut self, resource: &str, payload: Bytes) -> u64 {
         self.require(within("the resource's name", resource.len(), limits::KEY_BYTES));
+        self.note_exported();
         let seq = self.next_seq(1, resource);
         let origin = origin(self.machine.process, self.env.generation);
         self.post(&Effect::Outside { resource: resource.into(), origin, seq, payload })

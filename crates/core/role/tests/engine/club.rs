@@ -1,5 +1,5 @@
 //! An old build takes common turns on records with newer fields, and does what the new one would.
-//! Only one that puts a new record for an old one waits.
+//! One that could put a record's values elsewhere waits.
 
 use crate::world::World;
 use selvedge_role::{Call, Context, Map, Registry, Result, Value, ensure, reject, role, stored};
@@ -89,7 +89,6 @@ macro_rules! build {
                 }
 
                 pub fn count(&mut self, what: String) {
-                    self.visits += 1;
                     match &*what {
                         "expel" => self.members.retain(|it| it.name != "a"),
                         "rotate" => self.line.rotate_left(1),
@@ -109,7 +108,7 @@ macro_rules! build {
                             self.line.sort_by_key(|it| it.number);
                         }
                         "pop" => drop(self.line.remove(0)),
-                        _ => {}
+                        _ => self.visits += 1,
                     }
                 }
 
@@ -175,7 +174,7 @@ fn count(what: &str) -> Call<()> {
 }
 
 #[test]
-fn every_turn_is_right_and_only_a_replacement_waits() {
+fn every_turn_is_right_and_none_waits_that_only_deletes_or_reorders() {
     for size in [3, 70, 600] {
         for what in [
             "",
@@ -195,12 +194,13 @@ fn every_turn_is_right_and_only_a_replacement_waits() {
             "trade and sort",
             "pop",
         ] {
-            check(size, count(what), what.starts_with("new") || what == "drop spare");
+            let is_taken = ["expel", "rotate", "sort"].contains(&what) || what.starts_with("pop");
+            check(size, count(what), !is_taken);
         }
-        check(size, Club::at(0).visit("a".into()), false);
+        check(size, Club::at(0).visit("a".into()), true);
         check(size, Club::at(0).leave("a".into()), false);
         for (key, is_same) in [(0, false), (0, true), (7, false), (7, true)] {
-            check(size, Club::at(0).reissue(key, is_same), !is_same);
+            check(size, Club::at(0).reissue(key, is_same), true);
         }
     }
 }

@@ -51,7 +51,6 @@ impl Hotel {
     pub fn act(&mut self, cx: &mut Context, what: String) -> Result<Option<Guest>> {
         let (first, other) =
             (|cx: &Context| GUESTS.get(cx, &0).map(Option::unwrap), Hotel::at("b"));
-        self.count += 1;
         match &*what {
             "pop" => drop(self.queue.pop()),
             "clear" => (self.queue, self.suite, self.annex) = Default::default(),
@@ -88,6 +87,19 @@ impl Hotel {
             }
             "drop all" => _ = self.drop_rest(),
 
+            "remind" => cx.set_timer("t", Duration::from_secs(60), Hotel::at("a").check_out()),
+
+            "count" => self.count += first(cx)?.visits,
+            "merge" => {
+                let mut guest = first(cx)?;
+                guest.visits += self.queue[0].visits;
+                GUESTS.insert(cx, &0, &guest);
+            }
+            "make a key" => GUESTS.insert(cx, &(self.queue[0].visits as u8), &first(cx)?),
+            "make an address" => cx.send(Hotel::at(&self.queue[0].name).admit(first(cx)?)),
+            "copy a part" => self.names.push(self.queue[0].name.clone()),
+            "remind another" => cx.send(Hotel::at(first(cx)?.name).check_out()),
+            "show a part" => return Ok(self.suite.take().as_ref().map(rebuilt)),
             "overwrite unread" => GUESTS.insert(cx, &0, &Guest::default()),
             "overwrite a closed one" => CARDS.insert(cx, &0, &Card { name: "b".into() }),
             "overwrite, and keep the old" => {
@@ -137,10 +149,7 @@ impl Hotel {
 
     pub async fn look_then(cx: Flow<'_, Self>, what: String) -> Result {
         let guest = cx.step("take", |me, _| Ok(me.suite.take().unwrap()))?;
-        cx.step_with("look", guest.clone(), |me, _, guest| {
-            me.count += guest.visits;
-            Ok(())
-        })?;
+        cx.step_with("look", guest.clone(), |_, _, _| Ok(()))?;
         cx.sleep(Duration::from_secs(1)).await?;
         match &*what {
             "pass" => cx.call(Hotel::at("b").admit(guest)).await,
@@ -238,6 +247,13 @@ fn hotel(extra: &str) -> World {
     world
 }
 
+/// The same with such records only in its maps, so that a turn sees none unless it asks for one.
+fn hotel_of_entries() -> World {
+    let mut world = hotel("is_vip");
+    world.roles.get_mut(&id("hotel/a")).unwrap().state.remove(&b"k"[..]);
+    world
+}
+
 /// How often a role's value, maps, outbox and timers name the field.
 fn count(world: &World, role: &str) -> usize {
     let state = world.roles.get(&id(role)).into_iter().flat_map(|it| &it.state);
@@ -245,8 +261,19 @@ fn count(world: &World, role: &str) -> usize {
     data.map(|(_, it)| String::from_utf8_lossy(it).matches("is_vip").count()).sum()
 }
 
-const LOSSES: [&str; 14] = [
+const LOSSES: [&str; 25] = [
     "overwrite a closed one",
+    "count",
+    "merge",
+    "make a key",
+    "make an address",
+    "copy a part",
+    "remind another",
+    "show a part",
+    "scan, and add another",
+    "add a twin to the list",
+    "archive the oldest",
+    "drop and tell",
     "overwrite unread",
     "overwrite, and keep the old",
     "overwrite in the list, and send the old",
@@ -263,23 +290,24 @@ const LOSSES: [&str; 14] = [
 ];
 
 #[test]
-fn deletions_moves_additions_and_drop_rest_are_taken() {
-    for (what, left) in [
-        ("pop", 4),
-        ("clear", 1),
-        ("read and remove", 4),
-        ("remove unread, and tell", 4),
-        ("scan, and add another", 5),
-        ("add a twin to the list", 5),
-        ("archive the oldest", 5),
-        ("write twice", 5),
-        ("drop and rebuild", 4),
-        ("drop and tell", 4),
-        ("drop all", 1),
-    ] {
-        let mut world = hotel("is_vip");
+fn deletions_edits_of_one_record_and_drop_rest_are_taken() {
+    let in_value =
+        [("pop", 4), ("clear", 1), ("read and remove", 4), ("drop all", 1), ("remind", 5)];
+    let in_map = [("remove unread, and tell", 0), ("write twice", 1), ("drop and rebuild", 0)];
+    let in_value = in_value.map(|it| (hotel("is_vip"), it));
+    for (mut world, (what, left)) in
+        in_value.into_iter().chain(in_map.map(|it| (hotel_of_entries(), it)))
+    {
         assert_eq!(world.call(Hotel::at("a").act(what.into())).map(drop), Ok(()), "{what}");
         assert_eq!(count(&world, "hotel/a"), left, "{what}");
+    }
+}
+
+#[test]
+fn the_only_record_that_a_turn_has_seen_lends_it_no_value_either() {
+    for what in ["count", "copy", "send a copy", "remind another", "scan, and add another"] {
+        let result = hotel_of_entries().call(Hotel::at("a").act(what.into())).map(drop);
+        assert!(matches!(result, Err(Error::Suspended(_))), "{what}: {result:?}");
     }
 }
 
@@ -311,18 +339,18 @@ fn no_turn_waits_for_a_field_that_is_declared_removed() {
 
 #[test]
 fn a_record_from_a_role_may_replace_one_whose_fields_it_has() {
-    let mut world = hotel("is_vip");
+    let mut world = hotel_of_entries();
     for _ in 0..2 {
         world.call(Hotel::at("a").hand_on("b".into())).unwrap();
         world.call(Hotel::at("a").hand_on("a".into())).unwrap();
         world.run(1000);
     }
     assert_eq!(world.warnings, [""; 0]);
-    assert_eq!([count(&world, "hotel/a"), count(&world, "hotel/b")], [5, 1]);
+    assert_eq!([count(&world, "hotel/a"), count(&world, "hotel/b")], [1, 1]);
 }
 
 #[test]
-fn an_async_call_does_nothing_else_with_a_record_until_it_has_passed_that_on() {
+fn an_async_call_that_has_a_record_sends_nothing_but_that() {
     for what in ["pass", "pass, and rebuild", "read", "call", "put", "outside"] {
         let mut world = hotel("is_vip");
         let call = world.fresh_id();
@@ -345,7 +373,7 @@ fn a_role_gets_no_number_out_of_a_record_that_ends() {
 }
 
 fn with_a_clients_text() -> World {
-    let mut world = hotel("is_vip");
+    let mut world = hotel_of_entries();
     let text = serde_json::from_str(r#"{"name":"eve","visits":1,"is_vip":true}"#).unwrap();
     world.call(Hotel::at("a").note_text(text)).unwrap();
     world
@@ -364,7 +392,7 @@ fn a_clients_stored_text_sets_no_field() {
             "{how}: {result}"
         );
         world.run(1000);
-        assert_eq!([count(&world, "hotel/a"), count(&world, "hotel/b")], [5, 0], "{how}");
+        assert_eq!([count(&world, "hotel/a"), count(&world, "hotel/b")], [1, 0], "{how}");
     }
 }
 

@@ -204,18 +204,14 @@ fn turns(turns: impl IntoIterator<Item = u8>) -> Vec<Value> {
 fn an_old_build_takes_each_turn_as_the_new_one_would() {
     let (inn, guests) =
         (Inn::at(0), |all: [&str; 2]| all.map(|it| json!({ "room": "attic", "guest": it })));
-    let mut calls = vec![inn.swap(0), inn.swap(10), inn.reverse(), inn.rank(), inn.trade_turns()];
-    calls.push(inn.shift_and_exchange());
-    calls.extend(
-        [false, true]
-            .into_iter()
-            .flat_map(|it| [inn.refit(it), inn.pass_round(it), inn.exchange(0, 1, it)]),
-    );
-    calls.extend(
-        (0..2).flat_map(|at| {
-            [inn.add(at, 1), inn.add(at + 1, 7), inn.leave(at), inn.shift(at as u8)]
-        }),
-    );
+    let mut calls = vec![inn.swap(0), inn.reverse(), inn.rank(), inn.copy()];
+    calls.extend([false, true].map(|it| inn.exchange(0, 1, it)));
+    calls.extend([0, 1].map(|at| inn.leave(at)));
+    // Each of these writes something new, which may be of another record.
+    let mut waiting = vec![inn.follow(), inn.let_again("bob".into()), inn.promote(), inn.swap(10)];
+    waiting.push(inn.shift_and_exchange());
+    waiting.extend([false, true].into_iter().flat_map(|it| [inn.refit(it), inn.pass_round(it)]));
+    waiting.extend((0..2).flat_map(|at| [inn.add(at, 1), inn.add(at + 1, 7), inn.shift(at as u8)]));
     let pairs = [[1, 1], [1, 2], [2, 1], [3, 0]].map(turns);
     let others = [
         guests(["ann", "cat"]).into(),
@@ -225,10 +221,10 @@ fn an_old_build_takes_each_turn_as_the_new_one_would() {
     ];
     for beds in pairs.into_iter().chain(others) {
         calls.iter().for_each(|call| check(&beds, call.clone()));
-        // Each of these ends a record, and does more than that.
-        for call in [inn.copy(), inn.follow(), inn.let_again("bob".into()), inn.promote()] {
+        for call in &waiting {
             assert!(waits(&beds, call.clone()), "{call:?} of {beds:?}");
         }
+        assert_eq!(waits(&beds, inn.trade_turns()), beds[0]["turn"] != beds[1]["turn"]);
         for call in [inn.promote_if_as_expected(), inn.promote_or_pop()] {
             assert_eq!(waits(&beds, call), beds == turns([2, 1]), "{beds:?}");
         }
@@ -244,16 +240,16 @@ fn it_does_so_at_every_place_and_length() {
             .into_iter()
             .for_each(|it| check(&turns([1; 6]), inn.exchange(one, other, it)));
     }
-    (0..20).for_each(|by| check(&turns(0..20), inn.shift(by)));
+    (0..20).for_each(|by| assert!(waits(&turns(0..20), inn.shift(by))));
     for count in (2..20).chain([200]) {
-        check(&turns(0..count), inn.trade_turns());
+        assert!(waits(&turns(0..count), inn.trade_turns()));
         check(&turns(0..count), inn.reverse());
         // The second bed comes to look like the first, which leaves.
         assert!(waits(&turns([2, 1].into_iter().chain(10..).take(count.into())), inn.promote()));
     }
     for beds in [[1, 1], [1, 2]].map(turns) {
-        (0..3).for_each(|place| check(&beds, inn.add(place, 1)));
-        check(&beds, inn.add(0, 7));
+        (0..3).for_each(|place| assert!(waits(&beds, inn.add(place, 1))));
+        assert!(waits(&beds, inn.add(0, 7)));
     }
     assert!(waits(
         &[2, 1].map(|turn| json!({ "turn": turn, "room": "attic", "guest": "ann" })),
@@ -326,6 +322,6 @@ fn any_mix_of_builds_does_what_the_new_one_would() {
         mixed.deploy(new::registry());
         assert_eq!(mixed.call(inn_0.beds()), alone.call(inn_0.beds()), "seed {seed}");
     }
-    // With 6, 10 and 12, a bed that has no sum can come to equal another list's. The rest end a record.
-    assert_eq!(waiting, [0, 1, 6, 7, 10, 12, 14].into());
+    // The others only delete, or move whole records.
+    assert_eq!(waiting, [1, 2, 6, 7, 10, 11, 12, 13, 14].into());
 }

@@ -307,6 +307,8 @@ macro_rules! build {
 
                 pub async fn sell(cx: Flow<'_, Self>, count: u64) -> Result {
                     let read = cx.step("read", |_, _| Ok(Item::default()))?;
+                    // Otherwise an old build could send nothing else. It still carries the fields.
+                    selvedge_role::Stored::drop_rest(&mut read.clone());
                     let made = Item { name: CLOCK.get().to_string(), ..read.clone() };
                     let items = (0..count).map(|it| (it, vec![Some(made.clone()), Some(read.clone())]));
                     let basket = Basket::Full(Note::default(), items.collect());

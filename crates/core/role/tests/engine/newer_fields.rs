@@ -147,7 +147,9 @@ fn a_record_that_is_copied_and_removed_later_keeps_its_fields() {
 
 #[test]
 fn a_record_that_moves_by_message_keeps_its_fields() {
-    assert_done(Hotel::at("a").shift_by_message(1, 2), [None, Some(("ann", 500))]);
+    // The room's number goes beside it, and may be one of its values.
+    let (result, rooms) = after_an_old_owner(Hotel::at("a").shift_by_message(1, 2), true);
+    assert_eq!((result, rooms), (Ok(()), [None, Some(("ann".into(), 500))]));
 }
 
 #[test]

@@ -189,11 +189,14 @@ fn seats_after(call: Call<()>, build: Registry, waits: bool) -> Value {
 #[test]
 fn a_record_without_text_ends_up_as_the_new_build_would_leave_it() {
     let desk = Desk::at(0);
-    let replacing =
-        [desk.pass_on(1, 5), desk.pass_on_later(5), desk.queue_up(1), desk.count_down()];
-    for (call, waits) in replacing.map(|it| (it, true)).into_iter().chain([(desk.follow(), false)])
-    {
-        let mixed = seats_after(call.clone(), old::registry(), waits);
+    for call in [
+        desk.pass_on(1, 5),
+        desk.pass_on_later(5),
+        desk.queue_up(1),
+        desk.count_down(),
+        desk.follow(),
+    ] {
+        let mixed = seats_after(call.clone(), old::registry(), true);
         assert_eq!(mixed, seats_after(call.clone(), new::registry(), false), "{call:?}");
     }
 }

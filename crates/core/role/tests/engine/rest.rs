@@ -2,8 +2,7 @@
 
 use crate::world::{World, id};
 use selvedge_role::{
-    Call, Context, Effect, Env, Flow, Input, Map, Registry, Rest, Result, Value, outbox, role,
-    stored,
+    Call, Context, Env, Flow, Input, Map, Registry, Rest, Result, Value, outbox, role, stored,
 };
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,14 +46,13 @@ macro_rules! build {
             #[derive(Default)]
             pub struct Shop {
                 tags: BTreeSet<Tag>,
-                $($paid: u64,)?
+                $(#[serde(skip_serializing_if = "Option::is_none")] $paid: Option<u64>,)?
             }
 
             #[role(kind = "shop", crate = selvedge_role)]
             impl Shop {
                 pub fn put(&mut self, cx: &mut Context, order: Order) {
                     ORDERS.insert(cx, &0, &order);
-                    $(self.$paid += 1;)?
                 }
 
                 pub fn get(&self, cx: &Context) -> Result<Option<Order>> {
@@ -91,6 +89,7 @@ macro_rules! build {
 
                 pub fn tag(&mut self, tags: BTreeSet<Tag>) {
                     self.tags.extend(tags);
+                    $(self.$paid = Some(1);)?
                 }
 
                 pub fn job(&mut self, cx: &mut Context, key: u8, job: Option<Job>) -> Result {
@@ -197,7 +196,14 @@ fn nor_does_it_through_an_async_method_or_read_one_there_or_in_a_query() {
     assert_eq!(read.unwrap(), r#"{"item":"tea"}"#);
     let order = Order { item: "jam".into(), paid: 9, rest: Rest::NONE };
     assert!(world.call(Shop::at("b").put_and_get(order)).unwrap().is_none());
-    assert_eq!(world.call(Shop::at("c").fetch_and_show("a".into())).unwrap().paid, 0);
+    // The call may have the last copy, so only a build that can show all of it answers.
+    let call = world.fresh_id();
+    world.send(&call, Shop::at("c").fetch_and_show("a".into()));
+    world.run(10_000);
+    assert!(world.result::<Order>(&call).is_none());
+    world.deploy(new::registry());
+    world.run(600_000);
+    assert_eq!(world.result::<Order>(&call).unwrap().unwrap().paid, 7);
     assert_eq!([paid(&mut world, "b"), paid(&mut world, "c")], [0, 7]);
 }
 
@@ -217,15 +223,13 @@ fn nor_through_an_async_call_that_the_next_build_resumes() {
 #[test]
 fn a_resource_neither_gets_nor_plants_one() {
     let (mut world, role) = (shop(7), id("shop/a"));
-    world.call(Shop::at("a").export()).unwrap();
+    assert!(world.call(Shop::at("a").export()).is_err());
+    assert_eq!(outbox(&world.roles[&role].state, 0).count(), 0);
     let (call, importer) = (world.fresh_id(), id("shop/b"));
     world.send(&call, Shop::at("b").import());
-    let effects = [&role, &importer].map(|it| outbox(&world.roles[it].state, 0).next().unwrap());
-    assert!(
-        matches!(&effects[0].1, Effect::Outside { payload, .. } if payload == r#"{"item":"tea"}"#)
-    );
+    let (effect, _) = outbox(&world.roles[&importer].state, 0).next().unwrap();
     let result = Ok(r#"{"item":"jam","paid":9}"#.into());
-    world.turn(&importer, Input::Finished { effect: effects[1].0, result });
+    world.turn(&importer, Input::Finished { effect, result });
     assert_eq!((world.result(&call), paid(&mut world, "b")), (Some(Ok(())), 0));
 }
 
@@ -255,9 +259,11 @@ fn a_wide_integer_neither_waits_nor_is_rounded() {
 
 #[test]
 fn a_reset_resets_the_roles_newer_fields() {
-    let mut world = shop(7);
+    let mut world = World::new(new::registry());
+    world.call(Shop::at("a").tag([].into())).unwrap();
+    world.deploy(old::registry());
     assert_eq!(world.call_or_upgrade(Shop::at("a").reset(), new::registry()), (Ok(()), true));
-    assert_eq!(world.call(Shop::at("a").dump()).unwrap()[0]["paid"], 0);
+    assert_eq!(world.call(Shop::at("a").dump()).unwrap()[0]["paid"], Value::Null);
 }
 
 #[test]

@@ -61,7 +61,6 @@ macro_rules! build {
                     let item = Item { id, ..Item::default() };
                     let least = self.named.keys().min().copied().unwrap_or(0);
                     let first = SHELF.first(cx)?;
-                    self.rate = id as f64 / 997.0;
                     match change {
                         0 => drop(self.named.insert(id, item)),
                         1 => self.named.values_mut().for_each(|item| item.edits += 1),
@@ -69,7 +68,10 @@ macro_rules! build {
                         3 => self.queue.insert(0, item),
                         4 => self.queue.reverse(),
                         5 => drop(self.queue.pop()),
-                        6 => self.inner.tags.extend(id..id + 8),
+                        6 => {
+                            self.rate = id as f64 / 997.0;
+                            self.inner.tags.extend(id..id + 8);
+                        }
                         7 => self.inner.items.push(item),
                         8 => self.inner.items.retain(|item| item.id % 3 != id % 3),
                         9 => SHELF.insert(cx, &id, &item),
@@ -163,8 +165,9 @@ fn no_mix_of_builds_loses_a_field_or_gives_it_to_another_record() {
             for id in (1..=8).map(|turn| 10 * round + turn) {
                 let change = rng.below(CHANGES);
                 let (result, has_waited) = mixed.call_or_upgrade(shop.change(change, id), new());
-                // Only 19 puts one record in another's place.
-                assert!(result.is_ok() && (!has_waited || change == 19), "seed {seed}: {change}");
+                // These only delete, or move whole records.
+                let may_wait = is_old && ![2, 4, 5, 8].contains(&change);
+                assert!(result.is_ok() && (!has_waited || may_wait), "seed {seed}: {change}");
                 mixed.deploy(if is_old { old() } else { new() });
                 reference.call(shop.change(change, id)).unwrap();
             }

@@ -171,7 +171,7 @@ macro_rules! bill {
                 async fn collect(cx: Flow<'_, Self>, reorders: bool) -> Result {
                     cx.step_with("look", reorders, |me, _, reorders| {
                         me.items.rotate_left(reorders.into());
-                        Ok(me.items.len())
+                        Ok(())
                     })?;
                     cx.call(Clock::at("b").ring("done".into(), 5)).await
                 }

@@ -85,15 +85,12 @@ fn a_new_field_survives_an_old_build() {
     world.deploy(build::<New>());
     world.call(New::at(0).stock()).unwrap();
     world.deploy(build::<Old>());
-    world.call(Old::at(0).change()).unwrap();
+    assert!(matches!(world.call(Old::at(0).change()), Err(Error::Suspended(_))));
     world.call(Old::at(0).sell()).unwrap();
-    world.call(Old::at(0).change()).unwrap();
     world.deploy(build::<New>());
-    let item = |count, price| json!({"count": count, "price": price});
-    let queue = [item(0, 0), item(0, 0), item(1, 7)];
-    let value =
-        json!({"total": 3, "named": {"kept": item(3, 7)}, "queue": queue, "motto": "cheap"});
-    assert_eq!(world.call(New::at(0).dump()), Ok(json!([value, item(3, 7)])));
+    let item = json!({"count": 1, "price": 7});
+    let value = json!({"total": 1, "named": {"kept": item}, "queue": [item], "motto": "cheap"});
+    assert_eq!(world.call(New::at(0).dump()), Ok(json!([value, item])));
 }
 
 #[stored]

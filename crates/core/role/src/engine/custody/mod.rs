@@ -1,8 +1,9 @@
 //! Keeps a build from dropping or setting the fields that it does not know.
 //!
 //! Each record with such fields gets an *origin* as the engine reads it, which its moves and clones
-//! keep. Only records with an origin may be written, so outside JSON sets nothing. When a method or
-//! a step returns, the [verdict] says whether one has lost its fields, and the turn then waits.
+//! keep. Only records with an origin may be written, so outside JSON sets nothing. Work that has seen
+//! such a record may write nothing but that record, as the [verdict] has it, or else the turn waits.
+//! So none of a record's values outlives it without those fields, whoever deletes it later.
 
 pub(crate) mod shape;
 mod untyped;
@@ -11,105 +12,112 @@ mod verdict;
 use super::layout::Space;
 use super::undo::Stop;
 use crate::api::json::{self, Party};
+use crate::api::stored::rest::Fields;
 use crate::{Context, Result, Stored};
 use alloc::collections::{BTreeMap, BTreeSet};
-use alloc::{format, vec::Vec};
+use alloc::{boxed::Box, format, sync::Arc, vec::Vec};
 use selvedge_types::Bytes;
-use shape::{Record, Shape};
+use shape::Shape;
 use smallvec::SmallVec;
 pub(crate) use untyped::sender_of;
-use verdict::{Change, Side, Work, is_number};
+use verdict::{Original, Seen, Side};
 
-/// Begins the result of a step that has only looked at a record in its input. A replay does not run
-/// the step, and must know that. It is white space to a reader of JSON.
-const STILL_HELD: u8 = b' ';
-
-/// What is known of unknown fields in one turn. It stays empty where there are none.
+/// What is known of unknown fields in one turn. A *unit* is one plain method, or one step.
 #[derive(Default)]
 pub(crate) struct Custody {
-    origins: usize,
-    /// A call's arguments, and the results and replies of an async one, if they have unknown fields.
-    given: Vec<Shape>,
-    /// The origins of the records there that it has yet to pass on.
-    held: BTreeSet<usize>,
-    /// Those that the last step has kept or given up. They count as passed on once it stands.
-    settled: BTreeSet<usize>,
-    /// It is `None` outside a method or a step, and in a client's read.
-    unit: Option<Unit>,
+    /// How many writes the turn had before the unit. It is `None` outside one, and in a client's read.
+    start: Option<usize>,
+    /// The addresses of the values in which the unit has found no unknown field. It frees none of them.
+    clean: SmallVec<[usize; 4]>,
+    /// Most turns need none.
+    notes: Option<Box<Notes>>,
 }
 
-/// One plain method, or one step.
+#[derive(Default)]
+struct Notes {
+    origins: usize,
+    /// The records in a call's arguments, and in the results and replies that an async one has had.
+    given: Vec<Original>,
+    /// Their origins, by their digests.
+    given_as: BTreeMap<u64, usize>,
+    /// The origins of those whose fields the program has given up.
+    dropped: BTreeSet<usize>,
+    unit: Unit,
+}
+
 #[derive(Default)]
 struct Unit {
-    /// How many writes the turn had before.
-    start: usize,
-    read: Vec<Record>,
-    /// The origins of those that it has asked for by their key.
-    fetched: BTreeSet<usize>,
+    /// The records that it has read from the state.
+    read: Vec<Original>,
+    /// Those that it has read again, or has got as its input.
+    copies: Vec<Arc<Fields>>,
     places: BTreeMap<Vec<u8>, Place>,
-    sent: Vec<Shape>,
-    /// The origins of the records that its answer may hold without their unknown fields.
-    shown: BTreeSet<usize>,
-    has_answered: bool,
-    /// Entries that were removed unread, if `start` is not 0. Setting one again overwrites it.
+    /// The origins of those that it has sent to roles.
+    sent: BTreeSet<usize>,
+    /// Whether its answer to a client may hold a record's values.
+    has_shown: bool,
+    /// Entries that were removed unread, if it did not start the turn. Setting one again overwrites it.
     removed: BTreeMap<Vec<u8>, Bytes>,
-    clean: Clean,
-}
-
-/// The addresses of the values that were found to have no unknown field, which no unit frees.
-/// A scan only notes them, and they are sorted once a write asks.
-#[derive(Default)]
-struct Clean {
-    recent: SmallVec<[usize; 4]>,
-    sorted: BTreeSet<usize>,
-}
-
-impl Clean {
-    fn note(&mut self, json: &Bytes) {
-        self.recent.push(json.as_ptr().addr());
-    }
-
-    fn has(&mut self, json: &Bytes) -> bool {
-        let address = json.as_ptr().addr();
-        self.recent.iter().rev().take(4).any(|it| *it == address) || {
-            match self.sorted.is_empty() {
-                true => self.sorted = self.recent.drain(..).collect(),
-                false => self.sorted.extend(self.recent.drain(..)),
-            }
-            self.sorted.contains(&address)
-        }
-    }
+    /// A scan only notes clean values, and they are sorted into this once a write asks.
+    clean: BTreeSet<usize>,
 }
 
 /// A value in the state that has had unknown fields.
-#[derive(Default)]
 struct Place {
     before: Option<Shape>,
     now: Option<Shape>,
 }
 
 impl Custody {
-    fn admit(&mut self, shape: &Shape) {
+    fn notes(&mut self) -> &mut Notes {
+        self.notes.get_or_insert_default()
+    }
+
+    fn is_clean(&mut self, json: &Bytes) -> bool {
+        let address = json.as_ptr().addr();
+        if self.clean.len() > self.clean.inline_size() {
+            let sorted = &mut self.notes.get_or_insert_default().unit.clean;
+            match sorted.is_empty() {
+                true => *sorted = self.clean.drain(..).collect(),
+                false => sorted.extend(self.clean.drain(..)),
+            }
+        }
+        self.clean.contains(&address)
+            || self.notes.as_ref().is_some_and(|it| it.unit.clean.contains(&address))
+    }
+}
+
+impl Notes {
+    fn admit(&mut self, shape: &Shape) -> Vec<Original> {
         for record in &shape.records {
             self.origins += 1;
             record.fields.set_origin(self.origins);
         }
+        let mut owed = Vec::from_iter(shape.records.iter().filter(|it| !it.fields.is_dropped()));
+        owed.sort_by_key(|it| it.offset);
+        let mut end = 0;
+        let originals = owed.into_iter().cloned().map(|record| {
+            let is_outermost = record.offset >= end;
+            end = end.max(record.offset + record.len);
+            Original { record, is_outermost }
+        });
+        originals.collect()
     }
 
-    fn hold(&mut self, given: Option<Shape>) {
-        let Some(shape) = given else { return };
-        self.admit(&shape);
-        self.held.extend(shape.origins());
-        self.given.push(shape);
+    /// Forgets the records whose fields the program has given up.
+    fn settle(&mut self) {
+        let Notes { given, dropped, unit: Unit { read, copies, .. }, .. } = self;
+        let originals = given.iter().chain(&*read).map(|it| &it.record.fields);
+        let given_up = originals.chain(&*copies).filter(|it| it.is_dropped());
+        dropped.extend(given_up.filter_map(|it| it.origin()));
+        let is_owed = |it: &Fields| it.origin().is_some_and(|it| !dropped.contains(&it));
+        copies.retain(|it| is_owed(it));
+        [given, read].into_iter().for_each(|all| all.retain(|it| is_owed(&it.record.fields)));
     }
 
-    fn dropped(&self) -> BTreeSet<usize> {
-        let all = self
-            .given
-            .iter()
-            .flat_map(|it| &it.records)
-            .chain(self.unit.iter().flat_map(|it| &it.read));
-        all.filter(|it| it.fields.is_dropped()).filter_map(|it| it.fields.origin()).collect()
+    fn seen(&self, with_given: bool) -> Seen<'_> {
+        let all = self.unit.read.iter().chain(self.given.iter().filter(|_| with_given));
+        Seen(all.filter_map(|it| Some((it.record.fields.origin()?, it))).collect())
     }
 }
 
@@ -118,29 +126,19 @@ impl Context<'_> {
     /// `value` has been read from `json`, which lies under `key`.
     pub(crate) fn note_read<T: Stored>(&self, key: &[u8], json: &Bytes, value: &T) {
         let custody = &mut *self.custody.borrow_mut();
-        if custody.unit.is_none() {
+        if custody.start.is_none() {
             return;
         }
-        let Some(shape) = Shape::of(value) else {
-            return custody.unit.iter_mut().for_each(|unit| unit.clean.note(json));
-        };
-        custody.admit(&shape);
-        let Some(unit) = &mut custody.unit else { return };
-        unit.read.extend(shape.records.iter().cloned());
-        match unit.places.get(key) {
-            Some(Place { now, .. }) => now.iter().for_each(|now| shape.take_origins(now)),
-            None => {
-                unit.places
-                    .insert(key.into(), Place { before: Some(shape.clone()), now: Some(shape) });
-            }
+        let Some(shape) = Shape::of(value) else { return custody.clean.push(json.as_ptr().addr()) };
+        let notes = custody.notes();
+        if let Some(Place { now: Some(now), .. }) = notes.unit.places.get(key) {
+            shape.take_origins(now);
+            return notes.unit.copies.extend(shape.records.into_iter().map(|it| it.fields));
         }
-    }
-
-    /// The value under `key` has been asked for by that key.
-    pub(crate) fn note_fetched(&self, key: &[u8]) {
-        if let Some(Unit { places, fetched, .. }) = &mut self.custody.borrow_mut().unit {
-            fetched.extend(places.get(key).iter().flat_map(|it| &it.now).flat_map(Shape::origins));
-        }
+        let read = notes.admit(&shape);
+        notes.unit.read.extend(read);
+        let found = || Place { before: Some(shape.clone()), now: Some(shape) };
+        notes.unit.places.entry(key.into()).or_insert_with(found);
     }
 
     /// Sets a map's entry to `json`, which is `value`. What it replaces is read first, unless that was done.
@@ -157,35 +155,52 @@ impl Context<'_> {
     }
 
     fn unread(&mut self, key: &[u8]) -> Option<Bytes> {
-        let unit =
-            self.custody.get_mut().unit.as_mut().filter(|unit| !unit.places.contains_key(key))?;
-        let old = match unit.start {
+        let custody = self.custody.get_mut();
+        let unit = custody.notes.as_ref().map(|it| &it.unit);
+        let old = match custody.start? {
+            _ if unit.is_some_and(|it| it.places.contains_key(key)) => return None,
             // What the unit has written itself is in `places`, or clean.
-            0 => self.store.base.get(key)?,
-            _ => self.store.get(key).or_else(|| unit.removed.get(key))?,
+            0 => self.store.base.get(key)?.clone(),
+            _ => self.store.get(key).or_else(|| unit?.removed.get(key))?.clone(),
         };
-        (!unit.clean.has(old)).then(|| old.clone())
+        (!custody.is_clean(&old)).then_some(old)
+    }
+
+    /// The role's value is about to be stored. It is judged against what this build would write of the
+    /// one that it has found, which may be absent or in another build's form.
+    pub(crate) fn note_plain_value<T: Stored>(&mut self, load: fn(&Context) -> Result<T>) {
+        let key = Space::Value.prefix();
+        let has_seen = |it: &Notes| !it.given.is_empty() || !it.unit.read.is_empty();
+        let notes = self.custody.get_mut().notes.as_deref();
+        if notes.is_some_and(|it| has_seen(it) && !it.unit.places.contains_key(key))
+            && let Some(text) = load(self).ok().and_then(|it| serde_json::to_string(&it).ok())
+        {
+            let found = Place { before: Some(Shape { text, records: Vec::new() }), now: None };
+            self.custody.get_mut().notes().unit.places.insert(key.into(), found);
+        }
     }
 
     /// `value` is about to be stored under `key`.
     pub(crate) fn note_written<T: Stored>(&mut self, key: &[u8], value: &T) {
         let shape = Shape::of_written(value);
         self.check_origins(shape.as_ref());
-        let Some(unit) = &mut self.custody.get_mut().unit else { return };
-        match (unit.places.get_mut(key), shape) {
+        let Custody { start: Some(_), notes: Some(notes), .. } = self.custody.get_mut() else {
+            return;
+        };
+        match (notes.unit.places.get_mut(key), shape) {
             (Some(place), now) => place.now = now,
             (None, None) => {}
-            (None, now) => drop(unit.places.insert(key.into(), Place { before: None, now })),
+            (None, now) => drop(notes.unit.places.insert(key.into(), Place { before: None, now })),
         }
     }
 
     /// The entry `old` has been removed.
     pub(crate) fn note_removed(&mut self, key: Vec<u8>, old: Bytes) {
-        let Some(unit) = &mut self.custody.get_mut().unit else { return };
-        match unit.places.get_mut(&key) {
+        let custody = self.custody.get_mut();
+        match custody.notes.as_mut().and_then(|it| it.unit.places.get_mut(&key)) {
             Some(place) => place.now = None,
-            None if unit.start == 0 => {}
-            None => drop(unit.removed.insert(key, old)),
+            None if custody.start.unwrap_or(0) == 0 => {}
+            None => drop(custody.notes().unit.removed.insert(key, old)),
         }
     }
 }
@@ -194,115 +209,120 @@ impl Context<'_> {
 impl Context<'_> {
     /// A call begins, or is replayed.
     pub(crate) fn note_arguments(&self, arguments: &impl Stored) {
-        let custody = &mut *self.custody.borrow_mut();
-        custody.unit = None;
-        if !custody.given.is_empty() {
-            (custody.given, custody.held) = Default::default();
-        }
-        custody.hold(Shape::of(arguments));
+        let mut custody = self.custody.borrow_mut();
+        (custody.start, custody.notes) = (None, None);
+        drop(custody);
+        self.note_given(arguments);
     }
 
-    /// An async method gets a step's result or a reply.
+    /// An async method gets a step's result or a reply. All that it does later may depend on that.
     pub(crate) fn note_given(&self, value: &impl Stored) {
-        self.custody.borrow_mut().hold(Shape::of(value));
-    }
-
-    /// A method or a step sends `json` to a role, a timer or its own journal.
-    pub(crate) fn note_sent(&self, json: &[u8], shape: Option<Shape>) {
-        self.check_origins(shape.as_ref());
+        let Some(shape) = Shape::of(value) else { return };
         let custody = &mut *self.custody.borrow_mut();
-        let Some(unit) = &mut custody.unit else { return };
-        let has_records = !custody.given.is_empty() || !unit.read.is_empty();
-        let plain =
-            || Shape { text: str::from_utf8(json).unwrap_or_default().into(), records: Vec::new() };
-        unit.sent.extend(shape.or_else(|| has_records.then(plain)));
-    }
-
-    /// Writes a method's reply, or a step's result.
-    pub(crate) fn answer<T: Stored>(&self, what: &str, answer: &T, to: Party) -> Result<Bytes> {
-        let json = json::encode_message(what, answer, to)?;
-        let is_clients_read = self.custody.borrow().unit.is_none();
-        let shape = if is_clients_read { None } else { Shape::of_written(answer) };
-        if let Some(unit) = &mut self.custody.borrow_mut().unit {
-            match to {
-                // A number may be all that a stored record has. Whoever gave one knows that already.
-                Party::Program if is_number(&json) => {
-                    let stored = unit.places.values().flat_map(|it| &it.before);
-                    unit.shown.extend(stored.flat_map(Shape::origins));
-                }
-                Party::Program => {
-                    unit.has_answered = !matches!(&json[..], b"null" | b"true" | b"false")
-                }
-                // A client gets no unknown field, so it must not get the last copy of a record.
-                Party::Outsider => unit.shown.extend(shape.iter().flat_map(Shape::origins)),
-            }
+        let notes = custody.notes();
+        let given = notes.admit(&shape);
+        for Original { record, .. } in &given {
+            // One that has been through a step or a role unchanged is still the same.
+            let origin = record.fields.origin().unwrap_or_default();
+            record.fields.set_origin(*notes.given_as.entry(record.digest).or_insert(origin));
         }
-        if to == Party::Program {
-            self.note_sent(&json, shape);
-        }
-        Ok(json)
-    }
-
-    /// An async method has handed these records to an operation, in this turn or an earlier one.
-    pub(crate) fn note_passed(&mut self, shape: Option<&Shape>) {
-        let held = &mut self.custody.get_mut().held;
-        shape.into_iter().flat_map(Shape::origins).for_each(|it| _ = held.remove(&it));
+        notes.given.extend(given);
     }
 
     /// A step gets `copy` as its input.
     pub(crate) fn note_input(&mut self, original: Option<&Shape>, copy: &impl Stored) {
-        let Some((unit, original)) = self.custody.get_mut().unit.as_mut().zip(original) else {
-            return;
-        };
+        let Some(original) = original else { return };
         let copy = Shape::of(copy).unwrap_or_default();
         copy.take_origins(original);
-        unit.read.extend(copy.records);
+        let copies = &mut self.custody.get_mut().notes().unit.copies;
+        copies.extend(copy.records.into_iter().map(|it| it.fields));
     }
 
-    /// What the journal gets of a step with this input and result. `only_looks` if it has an input,
-    /// and has written nothing.
-    pub(crate) fn record_of_step(
-        &mut self,
-        input: Option<&Shape>,
-        only_looks: bool,
-        result: Bytes,
-    ) -> Bytes {
-        let Custody { held, settled, .. } = self.custody.get_mut();
-        let is_held = match input {
-            Some(input) => input.origins().any(|it| held.contains(&it) && !settled.contains(&it)),
-            // This build knows all fields, but an older one may replay the call.
-            None => only_looks && !result.contains(&b'{'),
-        };
-        match is_held {
-            true => [&[STILL_HELD], &result[..]].concat().into(),
-            false => result,
+    /// `json` is sent to a role or a timer.
+    fn note_sent(&self, json: &[u8], shape: Option<&Shape>) {
+        self.check_origins(shape);
+        self.require_of_seen(true, &|seen, _| {
+            Side::of(shape, Some(json)).is_some_and(|it| seen.may_store(None, &it))
+        });
+        if let Some(shape) = shape {
+            self.custody.borrow_mut().notes().unit.sent.extend(shape.origins());
         }
     }
 
-    /// An async method gets a step's result, in this turn or a replay.
-    pub(crate) fn note_step(&mut self, input: Option<&Shape>, record: &[u8], result: &impl Stored) {
-        self.note_passed(input.filter(|_| record.first() != Some(&STILL_HELD)));
-        self.note_given(result);
+    /// Something goes where no unknown field can: to a chunk or a resource, or into an error.
+    pub(crate) fn note_exported(&self) {
+        self.require_of_seen(true, &|_, _| false);
+    }
+
+    /// Writes a method's reply.
+    pub(crate) fn reply<T: Stored>(&self, reply: Result<T>, to: Party) -> Result<Bytes> {
+        if to == Party::Program {
+            return self.tell("the reply", reply, true);
+        }
+        let json = reply.and_then(|it| json::encode_message("the reply", &it, to));
+        if let Some(notes) = &mut self.custody.borrow_mut().notes {
+            notes.unit.has_shown = !matches!(json.as_deref(), Ok(b"null" | b"true" | b"false"));
+        }
+        json
+    }
+
+    /// Writes a step's result. One with no input knows nothing of what its call was given.
+    pub(crate) fn result_of_step<T: Stored>(
+        &self,
+        result: Result<T>,
+        has_input: bool,
+    ) -> Result<Bytes> {
+        self.tell("the step's result", result, has_input)
+    }
+
+    fn tell<T: Stored>(&self, what: &str, answer: Result<T>, with_given: bool) -> Result<Bytes> {
+        let answer = answer.inspect_err(|_| self.require_of_seen(with_given, &|_, _| false))?;
+        let json = json::encode_message(what, &answer, Party::Program)?;
+        let shape = Shape::of_written(&answer);
+        self.check_origins(shape.as_ref());
+        self.require_of_seen(with_given, &|seen, _| {
+            Side::of(shape.as_ref(), Some(&json)).is_some_and(|it| seen.may_answer(&it))
+        });
+        Ok(json)
     }
 
     /// Halts a method that writes unknown fields which the engine has not read for it.
     fn check_origins(&self, shape: Option<&Shape>) {
-        let mut records = shape.into_iter().flat_map(|it| &it.records);
-        if let Some(stray) = records.find(|it| it.fields.origin().is_none()) {
+        let Some(shape) = shape else { return };
+        if let Some(stray) = shape.records.iter().find(|it| it.fields.origin().is_none()) {
             self.refuse_stray(stray);
+        }
+    }
+
+    /// Halts work that has seen unknown fields, unless `is_safe`.
+    fn require_of_seen(&self, with_given: bool, is_safe: &dyn Fn(&Seen, &Notes) -> bool) {
+        let Some(notes) = &mut self.custody.borrow_mut().notes else { return };
+        if self.stop.borrow().is_some() {
+            return;
+        }
+        notes.settle();
+        let seen = notes.seen(with_given);
+        if let Some(first) = seen.0.values().next().filter(|_| !is_safe(&seen, notes)) {
+            let name = first.record.fields.name();
+            self.halt(Stop::Unable(format!(
+                "this build could lose a record's field \"{name:.80}\", which it does not know, so \
+                 the turn waits for a build that does. If the field is gone for good, write \
+                 `#[stored(removed = \"{name:.80}\")]` on its struct"
+            )));
         }
     }
 }
 
 impl Context<'_> {
-    /// Runs a plain method, a step or another operation, and halts it if it would lose a field.
+    /// Runs a plain method or a step, and halts it if it could lose a field.
     pub(crate) fn with_custody<T>(
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        self.open_unit();
+        self.begin_unit(Some(self.store.len()));
         let result = work(self);
-        self.close_unit(result)
+        self.end_unit(result.is_ok());
+        result
     }
 
     /// The same for a read. What a client reads goes nowhere in the fabric.
@@ -310,61 +330,52 @@ impl Context<'_> {
         if self.party() == Party::Outsider {
             return read();
         }
-        self.open_unit();
-        self.close_unit(read())
-    }
-
-    fn open_unit(&self) {
-        self.custody.borrow_mut().unit = Some(Unit { start: self.store.len(), ..Unit::default() });
-    }
-
-    fn close_unit<T>(&self, result: Result<T>) -> Result<T> {
-        let custody = &mut *self.custody.borrow_mut();
-        let has_records = custody.unit.as_ref().is_some_and(|it| !it.read.is_empty());
-        if result.is_ok() && (has_records || !custody.given.is_empty()) {
-            self.judge(custody);
-        }
-        custody.unit = None;
+        self.begin_unit(Some(self.store.len()));
+        let result = read();
+        self.begin_unit(None);
         result
     }
 
-    fn judge(&self, custody: &mut Custody) {
-        let dropped = &custody.dropped();
-        let Custody { given, held, settled, unit: Some(unit), .. } = custody else { return };
-        let (mut changes, mut has_spoken) = (Vec::new(), unit.has_answered);
-        for (key, [before, after]) in self.store.changes_since(unit.start) {
-            if ![Space::Value, Space::Maps].iter().any(|it| key.starts_with(it.prefix())) {
-                has_spoken |= after.is_some();
-                continue;
-            }
-            let place = unit.places.get(key);
-            // What is written back or moved is judged by where it goes.
-            let stored = place.iter().flat_map(|it| &it.before).flat_map(Shape::origins);
-            stored.for_each(|it| _ = unit.fetched.remove(&it));
-            changes.push(Change {
-                before: side(place.and_then(|it| it.before.as_ref()), before),
-                after: side(place.and_then(|it| it.now.as_ref()), after),
+    fn begin_unit(&self, start: Option<usize>) {
+        let custody = &mut *self.custody.borrow_mut();
+        custody.start = start;
+        custody.clean.clear();
+        if let Some(notes) = &mut custody.notes {
+            notes.unit = Unit::default();
+        }
+    }
+
+    fn end_unit(&mut self, stands: bool) {
+        let custody = self.custody.get_mut();
+        let start = custody.start.take();
+        if let Some(start) = start.filter(|_| custody.notes.is_some()) {
+            self.require_of_seen(true, &|seen, notes| {
+                let is_whole = || self.has_stored_only_records(start, seen, &notes.unit);
+                !shows_last_copy(seen, notes, stands) && (!stands || is_whole())
             });
+            self.begin_unit(None);
         }
-        let left = unit.places.values().flat_map(|it| &it.now).chain(&unit.sent);
-        let kept = &left.flat_map(Shape::origins).collect();
-        let [sent, given] =
-            [&unit.sent, &*given].map(|it| it.iter().filter_map(Side::of).collect());
-        let Unit { read, fetched, shown, .. } = &*unit;
-        let work =
-            Work { changes, sent, has_spoken, read, fetched, given, held, kept, shown, dropped };
-        if let Some(record) = work.loss() {
-            let name = record.fields.name();
-            self.halt(Stop::Unable(format!(
-                "this build would lose a record's field \"{name:.80}\", which it does not know, so \
-                 the turn waits for a build that does. If the field is gone for good, write \
-                 `#[stored(removed = \"{name:.80}\")]` on its struct"
-            )));
-        }
-        *settled = kept | dropped;
+    }
+
+    fn has_stored_only_records(&self, start: usize, seen: &Seen, unit: &Unit) -> bool {
+        let is_data =
+            |key: &[u8]| [Space::Value, Space::Maps].iter().any(|it| key.starts_with(it.prefix()));
+        self.store.changes_since(start).into_iter().all(|(key, [before, after])| {
+            let (Some(after), place) = (after.filter(|_| is_data(key)), unit.places.get(key))
+            else {
+                return true;
+            };
+            let old = Side::of(place.and_then(|it| it.before.as_ref()), before.map(|it| &it[..]));
+            let new = Side::of(place.and_then(|it| it.now.as_ref()), Some(after));
+            new.is_some_and(|new| seen.may_store(old.as_ref(), &new))
+        })
     }
 }
 
-fn side<'a>(shape: Option<&'a Shape>, json: Option<&'a Bytes>) -> Option<Side<'a>> {
-    shape.map_or_else(|| Side::plain(json?), Side::of)
+/// A client gets no unknown field, so it must get nothing of a record that ends. One that an async call
+/// was given may end with that call.
+fn shows_last_copy(seen: &Seen, Notes { given, unit, .. }: &Notes, stands: bool) -> bool {
+    let stored = unit.places.values().flat_map(|it| &it.now).flat_map(Shape::origins);
+    let kept = BTreeSet::from_iter(stored.chain(unit.sent.iter().copied()));
+    unit.has_shown && (!given.is_empty() || stands && seen.0.keys().any(|it| !kept.contains(it)))
 }

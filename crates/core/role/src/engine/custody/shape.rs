@@ -5,7 +5,7 @@ use crate::api::stored::rest::{Fields, MARK};
 use crate::api::tree::Node;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{string::String, sync::Arc, vec::Vec};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// An object that has fields which this build does not know.
 #[derive(Clone, Debug)]
@@ -15,24 +15,9 @@ pub(crate) struct Record {
     pub offset: usize,
     /// A hash of the names and indexes that lead to it.
     pub path: u64,
-    /// Hashes of the fields that this build knows, if there are any.
-    pub likeness: Option<Likeness>,
-}
-
-/// What an object looks like.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Likeness {
-    pub names: u64,
-    pub values: u64,
-}
-
-impl Likeness {
-    pub(crate) fn of(parts: &[Node]) -> Option<Likeness> {
-        let add = |hash, text: &str| xxh3_64_with_seed(text.as_bytes(), hash);
-        let names = parts.iter().map(|it| it.name).fold(0, add);
-        let values = parts.iter().map(|it| it.text).fold(names, add);
-        (!parts.is_empty()).then_some(Likeness { names, values })
-    }
+    /// The length and the hash of its text.
+    pub len: usize,
+    pub digest: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,7 +40,7 @@ impl Shape {
         let strays = found.values().filter(|it| it.origin().is_none());
         // A client's threads may share that record, so it is not marked.
         if let Some(fields) = strays.min_by_key(|it| it.name()).cloned() {
-            let stray = Record { fields, offset: 0, path: 0, likeness: None };
+            let stray = Record { fields, offset: 0, path: 0, len: 0, digest: 0 };
             return Some(Shape { text: String::new(), records: alloc::vec![stray] });
         }
         Some(Shape::locate(&found, &|| write(value)))
@@ -78,9 +63,9 @@ impl Shape {
             if let Some(fields) =
                 mark.and_then(|at| found.get(&marked.parts[at].text.parse().ok()?))
             {
-                let known = &plain.parts[..plain.parts.len().saturating_sub(fields.len())];
-                let (offset, likeness) = (plain.offset_in(&text), Likeness::of(known));
-                records.push(Record { fields: fields.clone(), offset, path, likeness });
+                let (offset, len) = (plain.offset_in(&text), plain.text.len());
+                let digest = xxh3_64(plain.text.as_bytes());
+                records.push(Record { fields: fields.clone(), offset, path, len, digest });
             }
             let others = marked.parts.iter().enumerate().filter(|(at, _)| Some(*at) != mark);
             for ((index, part), (_, twin)) in plain.parts.iter().enumerate().zip(others) {

@@ -28,10 +28,14 @@ impl Context<'_> {
         if !call.is_typed
             && let Some(changed) = self.check_untyped(&to, shape.as_ref())?
         {
-            // Its records may not arrive whole, so they don't count as passed on.
+            // Its records may not arrive whole, so they don't count as sent.
             (to.args, shape) = (changed, None);
         }
-        self.note_sent(&to.args, shape);
+        // Such a call tells the role nothing that it lacks.
+        let is_reminder = to.role == *self.env.role && matches!(&to.args[..], b"{}" | b"null");
+        if !is_reminder {
+            self.note_sent(&to.args, shape.as_ref());
+        }
         Ok(to)
     }
 
