@@ -109,6 +109,7 @@ fn oddities(view: &View, member: &Member) -> impl Iterator<Item = &'static str> 
             member.out && !member.has_bad_disk() && !is_small,
             "away past the grace time, so its slots go to others",
         ),
+        (member.uplink.is_strained(), "its host is short of CPU, so others are asked first"),
         (member.draining && !member.leaving, "draining: it takes no roles or slots"),
         (member.leaving, "leaves once it holds nothing"),
         (member.lost, "declared lost"),

@@ -2,7 +2,7 @@
 
 use super::lost_chunks::LostChunks;
 use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, Versions, View};
-use crate::{Disk, MAX_SLOTS, Member, RULES, Ration, Uplink};
+use crate::{Disk, MAX_SLOTS, Member, RULES, Ration, Strain, Uplink};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::net::Card;
@@ -60,6 +60,9 @@ type Uplinks = Vec<(PeerId, Uplink)>;
 /// Follows those from rules 6 on: the anchors and the first disks. The cold starts and the revoked hosts follow it.
 type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>)>;
 
+/// Follows those.
+type Strains = Vec<(PeerId, Strain)>;
+
 /// Follows those, unless it and the next are empty.
 type MayBeDead = Vec<PeerId>;
 
@@ -100,8 +103,8 @@ impl View {
                 let all = (0..).map(PeerId).zip(members.iter());
                 let debts = all.filter_map(|(peer, it)| Some((peer, it.owes?)));
                 bytes = encode(&debts.collect::<Debts>(), bytes);
-                let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink));
-                let uplinks = all.filter(|it| it.1 != Uplink::default());
+                let all = (0..).map(PeerId).zip(members.iter());
+                let uplinks = all.filter_map(|(peer, it)| Some((peer, it.uplink.limits()?)));
                 bytes = encode(&uplinks.collect::<Uplinks>(), bytes);
             }
             if header.rules >= 5 {
@@ -112,6 +115,9 @@ impl View {
                     let places = all.filter(|it| it.1.is_some() || it.2.is_some());
                     bytes = encode(&(places.collect::<Places>(), &self.body.beginnings), bytes);
                     bytes = encode(&self.body.revoked, bytes);
+                    let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink.strain));
+                    let strains = all.filter(|it| it.1 != Strain::None);
+                    bytes = encode(&strains.collect::<Strains>(), bytes);
                 }
                 let all = (0..).map(PeerId).zip(members.iter());
                 let dead = all.filter_map(|(peer, it)| it.may_be_dead.then_some(peer));
@@ -195,6 +201,14 @@ impl View {
                 let member = members.get_mut(peer.0);
                 (member.anchor, member.first_disk) = (anchor, first_disk);
             }
+            let strains: Strains;
+            (strains, rest) = take_addition(rest, &header).map_err(damaged)?;
+            for (peer, strain) in strains {
+                if members.get(peer.0).is_none() {
+                    return Err(DecodeError::Damaged("it lists the strain of no member".into()));
+                }
+                members.get_mut(peer.0).uplink.strain = strain;
+            }
         }
         if header.rules >= 5 && !rest.is_empty() {
             let (dead, heard): (MayBeDead, Heard);
@@ -220,7 +234,8 @@ impl View {
             if members.get(peer.0).is_none() {
                 return Err(DecodeError::Damaged("it lists the uplink of no member".into()));
             }
-            members.get_mut(peer.0).uplink = uplink;
+            let own = &mut members.get_mut(peer.0).uplink;
+            *own = Uplink { strain: own.strain, ..uplink };
         }
         for (peer, since) in debts {
             if members.get(peer.0).is_none() {
@@ -302,8 +317,9 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         (Some(disk), None) => term(id, &(member, disk), scratch),
         (None, None) => term(id, member, scratch),
     };
-    let uplink = Some(member.uplink).filter(|it| *it != Uplink::default());
-    own ^ uplink.map_or(0, |it| term(id, &("uplink", it), scratch))
+    let strain = Some(member.uplink.strain).filter(|it| *it != Strain::None);
+    own ^ member.uplink.limits().map_or(0, |it| term(id, &("uplink", it), scratch))
+        ^ strain.map_or(0, |it| term(id, &("strain", it), scratch))
         ^ member.versions.as_ref().map_or(0, |it| term(id, it, scratch))
         ^ member.card.as_ref().map_or(0, |it| term(id, &("card", it), scratch))
         ^ member.owes.map_or(0, |it| term(id, &("owes", it), scratch))
