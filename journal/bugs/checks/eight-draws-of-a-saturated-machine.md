@@ -11,6 +11,6 @@
 
 So no build has kept that limit. The release would have failed eight fresh seeds seven times in ten, and this build one time in four.
 
-**The tail.** The times fall in two groups, up to 19 s and from 22 s. All three slow runs of the new build went the same way. The first view after the site's death came at 5.6 s, and left 116 or 117 of 120 peers up, though 30 were dead. Those had begun to start again by then. The next view took 8 to 9 s more, beside their handshakes, and a third 4 s. The roles were activated in the 5 s after that. Why the first view has so few was not traced, and no mend was tried: it belongs with the other judgements of lateness on overloaded hosts.
+**The tail.** The times fall in two groups, up to 19 s and from 22 s. All three slow runs of the new build went the same way. The first view after the site's death came at 5.6 s, and left 116 or 117 of 120 peers up, though 30 were dead. Those had begun to start again by then. The next view took 8 to 9 s more, beside their handshakes, and a third 4 s. The roles were activated in the 5 s after that. [A later entry](../views/a-crashed-site-was-outwaited.md) has the cause.
 
 **The replacement** takes 24 seeds. Their mean must be at most 16 s, at most three may pass 22 s, and none 28 s. By the figures above, the release would fail it more often than not. It is weaker in one way: a single run may now take 22 to 28 s. That is a known issue, with an expected failure that keeps the old limit.

@@ -96,3 +96,13 @@ This work was set aside with `0d25851f`, and ported a release later. Two things 
 - `pieces_get_small_once_a_body_has_vanished` now needs two bodies in a row. That is a weaker rule, chosen on purpose. A path that drops large packets costs a pair one more retry, once. The old rule gave a pair fifty times the packets for ten minutes after one full socket.
 
 The simulator now counts a write within a site as one packet, as it does on a link. So its counts of packets can't be compared across this change.
+
+Two tests of the cache, which that commit lacked or ran without the loss, then failed.
+
+| Seen | Cause | Mend |
+|---|---|---|
+| A download took 2.1 s while the client's site was paused | A client's two ways back within its site counted as a trunk's far ends. So each one's silence excused the other's for a second, as a full line would | No line lies between, so neither has a fellow |
+| A hundred downloads fetched their file up to 2.6 times | One lost datagram fails all that its receiver was asked, by whatever way. Each reader then turned to another site | A reader of files asks a home that is not silent again. On seed 1 that gave 0.86 |
+
+The first guess was that a stream's later questions should keep to open links. That alone left 2.5 on the worst of twelve seeds, and lowered the mean from 1.48 to 1.36. It was kept.
+The test of regions allows five more dials a peer under load. It measured 4.2.

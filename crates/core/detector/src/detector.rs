@@ -403,6 +403,7 @@ impl Listed {
         if event == LinkEvent::Refused {
             self.confirmation.confirmer.on_refused(peer);
             self.contact.confirmer.on_refused(peer);
+            self.site_monitors.iter_mut().for_each(|it| it.on_refused(cx.now, dcx, peer));
         }
         let minded = self.minds_group && group(&dcx.view, dcx.me).contains(&peer);
         if minded || self.observer.watches(peer) {

@@ -7,7 +7,7 @@ use super::aggregators;
 use crate::DetectorMessage;
 use crate::context::DetectorCx;
 use crate::quorum_check::Renewer;
-use alloc::vec::Vec;
+use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_types::net::Manner;
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Time, ViewVersion};
 
@@ -48,6 +48,8 @@ pub(crate) struct SiteMonitor {
     pub site: SiteId,
     /// Each member, and whether it owes an answer.
     sampled: Vec<(PeerId, bool)>,
+    /// Those that have refused a dial since the last challenge and the last answer.
+    refusers: BTreeSet<PeerId>,
     turn: usize,
     /// The member whose flashes it expects.
     beacon: Option<PeerId>,
@@ -72,6 +74,7 @@ impl SiteMonitor {
         SiteMonitor {
             site,
             sampled: Vec::new(),
+            refusers: BTreeSet::new(),
             turn: 0,
             next_round: now,
             beacon: None,
@@ -153,6 +156,7 @@ impl SiteMonitor {
             }
         }
         (self.armed, self.phase) = (true, Phase::Calm);
+        self.refusers.clear();
         let missed_at = self.missed.filter(|it| it.0 == peer).map(|it| it.1);
         let is_better = match self.beacon {
             None => missed_at.is_none(),
@@ -214,9 +218,30 @@ impl SiteMonitor {
         }
     }
 
+    /// `peer` has refused a dial.
+    pub fn on_refused(&mut self, now: Time, dcx: &DetectorCx, peer: PeerId) {
+        let awaits_answer = matches!(
+            self.phase,
+            Phase::Challenged { .. } | Phase::Proving { .. } | Phase::Confirming
+        );
+        if awaits_answer
+            && self.sampled.contains(&(peer, true))
+            && self.refusers.insert(peer)
+            && self.has_crashed()
+        {
+            let wait = dcx.tuning.site_timeout + self.timeout().min(FIRST_TIMEOUT);
+            self.phase_ends = self.phase_ends.min(now + wait);
+        }
+    }
+
+    /// Whether the whole sample has refused. No answer of its can then be waiting for this peer's processor.
+    fn has_crashed(&self) -> bool {
+        self.sampled.iter().all(|(peer, _)| self.refusers.contains(peer))
+    }
+
     /// Leaves `span`, in which this peer could not have heard anyone, out of the site's silence.
     pub fn discount(&mut self, span: Duration) {
-        self.phase_ends = self.phase_ends + span;
+        self.phase_ends = self.phase_ends + span * (!self.has_crashed()).into();
     }
 
     pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, renewer: &mut Renewer) {
@@ -252,6 +277,7 @@ impl SiteMonitor {
     fn challenge(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, phase: Phase, wait: Duration) {
         (self.phase, self.phase_ends) = (phase, cx.now + wait);
         self.sampled.iter_mut().for_each(|(_, owes)| *owes = true);
+        self.refusers.clear();
         dcx.ping(cx, self.sampled.iter().map(|(peer, _)| *peer));
         (self.beacon, self.next_round) = (None, cx.now + dcx.tuning.site_ping);
     }
@@ -272,7 +298,8 @@ impl SiteMonitor {
                 // A jittery path earns a longer timeout.
                 let jitter = self.round_trip.map_or(Duration::ZERO, |(_, spread)| spread * 8);
                 (self.phase, self.next_round) = (Phase::Proving { at }, cx.now);
-                self.phase_ends = cx.now + dcx.tuning.site_timeout + jitter + dcx.timeout_slack();
+                let slack = (jitter + dcx.timeout_slack()) * (!self.has_crashed()).into();
+                self.phase_ends = cx.now + dcx.tuning.site_timeout + slack;
             }
             Phase::Proving { at } | Phase::Unproven { at } if renewer.proven_since() < Some(at) => {
                 (self.phase, self.phase_ends) = (Phase::Unproven { at }, Time::NEVER);
