@@ -4,6 +4,7 @@ mod archive;
 mod auth;
 mod caching;
 mod capped;
+mod catalogs;
 mod certificate;
 mod connections;
 mod error;
@@ -15,6 +16,7 @@ mod reply;
 mod routes;
 mod server;
 mod sharing;
+mod threads;
 mod transfers;
 mod upload;
 
@@ -26,10 +28,11 @@ use connections::Connections;
 use metrics::Metrics;
 use selvedge_live::{PeerHandle, TokenDigests};
 use selvedge_role::Registry;
+use selvedge_view::View;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 /// What requests are served from.
 pub struct Gateway {
@@ -42,6 +45,9 @@ pub struct Gateway {
     turnstile: patron::Turnstile,
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
+    catalogs: Arc<catalogs::Catalogs>,
+    views: OnceCell<watch::Receiver<Option<Arc<View>>>>,
+    threads: threads::Threads,
     lengths: routes::datasets::whole::Lengths,
     transfers: transfers::Transfers,
     has_public_reads: bool,
@@ -50,9 +56,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// A gateway to `peer`. `registry` says which methods are read-only.
+    /// A gateway to `peer`, which runs on the current tokio runtime. `registry` says which methods are read-only.
     pub fn new(peer: PeerHandle, tokens: TokenDigests, registry: Registry) -> Gateway {
         Gateway {
+            catalogs: Arc::new(catalogs::Catalogs::new(peer.clone())),
+            views: OnceCell::new(),
+            threads: threads::Threads::default(),
             peer,
             tokens: watch::channel(tokens).1,
             registry,

@@ -51,6 +51,11 @@ pub fn program(client: Patron, headers: &HeaderMap) -> Patron {
     client.program(NonZeroU8::new(HASHER.hash_one(marks) as u8).unwrap_or(NonZeroU8::MAX))
 }
 
+/// The client whose request is being answered.
+pub fn current() -> Patron {
+    PATRON.get()
+}
+
 /// Whether a request's `User-Agent` begins with `tool`.
 pub fn is_from(head: &hyper::http::request::Parts, tool: &str) -> bool {
     head.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(tool.as_bytes()))

@@ -18,7 +18,7 @@ pub type Reply = Response<Content>;
 type Content = Either<Full<Bytes>, UnsyncBoxBody<Bytes, std::io::Error>>;
 
 /// A reply up to this size fits the socket's buffer, and needs no budget.
-const SMALL_BYTES: u64 = 128 << 10;
+pub const SMALL_BYTES: u64 = 128 << 10;
 /// About what a streamed reply holds in memory at a time.
 pub const STREAM_BYTES: u64 = 4 << 20;
 

@@ -2,7 +2,7 @@
 
 use crate::capped::Capped;
 use crate::connections::{Connection, Connections, Heeded, Watched};
-use crate::{Gateway, certificate, routes};
+use crate::{Gateway, certificate, routes, threads};
 use anyhow::Result;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
@@ -46,7 +46,7 @@ pub struct Server {
     connections: Arc<Connections>,
     tls: watch::Sender<Option<Arc<ServerConfig>>>,
     gateway: Arc<Gateway>,
-    _parting: JoinSet<()>,
+    _tasks: JoinSet<()>,
 }
 
 impl Server {
@@ -59,9 +59,10 @@ impl Server {
         let closing = watch::Sender::new(());
         let tls = watch::Sender::new(tls);
         let (connections, gateway) = (gateway.connections.clone(), Arc::new(gateway));
-        let mut parting = JoinSet::new();
-        parting.spawn(crate::parting::follow(gateway.clone()));
-        let server = Server { closing, connections, tls, gateway, _parting: parting };
+        let mut tasks = JoinSet::new();
+        tasks.spawn(crate::parting::follow(gateway.clone()));
+        tasks.spawn(gateway.catalogs.clone().follow());
+        let server = Server { closing, connections, tls, gateway, _tasks: tasks };
         server.listen(listener, false);
         server
     }
@@ -118,14 +119,16 @@ impl Acceptor {
                         continue;
                     };
                     let (acceptor, connections) = (self.clone(), self.gateway.connections.clone());
-                    tokio::spawn(async move {
+                    let on = connection.clone();
+                    let served = async move {
                         tokio::select! {
                             biased;
                             () = acceptor.open(socket, from.ip(), &connection) => {}
                             () = connection.displaced() => {}
                         }
                         connections.remove(&connection);
-                    });
+                    };
+                    tokio::spawn(threads::run(self.gateway.clone(), on, Box::pin(served)));
                     // A displaced connection keeps its file handle until its task has run.
                     if self.gateway.connections.is_full() {
                         tokio::task::yield_now().await;

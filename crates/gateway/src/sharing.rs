@@ -2,24 +2,45 @@
 //!
 //! A crowd would otherwise fill the peers' queues, and then pass the site's cache by.
 
+use crate::connections::lock;
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use lru::LruCache;
-use selvedge_types::Hash;
+use selvedge_cache::Memory;
+use selvedge_dataset::Decoded;
 use selvedge_types::operation::{Done, Outcome};
+use selvedge_types::{Hash, Time};
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 /// No publisher cuts a larger chunk, and one that is larger is not kept.
 const LARGEST: usize = 384 << 10;
 
 /// Finds the reads that are being shared. They are forgotten when the last reader has gone.
 #[derive(Default)]
-pub struct Sharing(Mutex<Weak<Reads>>);
+pub struct Sharing(Mutex<Weak<Reads>>, OnceLock<Arc<Pages>>);
+
+/// The pages and lists that are read most, decoded. None ever changes, so time plays no part.
+pub struct Pages(Mutex<Memory<Decoded>>);
+
+impl Pages {
+    pub fn get(&self, hash: &Hash) -> Option<Decoded> {
+        lock(&self.0).get(Time(0), hash).cloned()
+    }
+
+    pub fn offer(&self, hash: Hash, decoded: Decoded) {
+        lock(&self.0).offer(hash, decoded.bytes() as u32, Time::NEVER, || decoded);
+    }
+}
 
 /// The latest reads, under way or ended.
 pub struct Reads(Mutex<LruCache<Hash, Shared<BoxFuture<'static, Outcome>>>>);
 
 impl Sharing {
+    /// They keep at most `bytes`.
+    pub fn pages(&self, bytes: usize) -> Arc<Pages> {
+        self.1.get_or_init(|| Arc::new(Pages(Mutex::new(Memory::new(bytes as u64))))).clone()
+    }
+
     /// If there are no other readers, the new ones keep at most `bytes`.
     pub fn join(&self, bytes: usize) -> Arc<Reads> {
         let mut current = self.0.lock().unwrap_or_else(PoisonError::into_inner);

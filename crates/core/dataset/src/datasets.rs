@@ -22,7 +22,7 @@ impl<S: Store> Datasets<S> {
     /// A dataset at one version, or at its latest.
     pub async fn resolve(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
         check_name(name)?;
-        match (self.0.call(Catalog::of(name).resolve(name.into(), version)).await, version) {
+        match (self.0.catalogued(name, version).await, version) {
             (Ok(Some(found)), _) => {
                 Ok(Dataset { version: self.0.dated(found.version).await, ..found })
             }

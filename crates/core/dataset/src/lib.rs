@@ -8,8 +8,9 @@
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
-//! | `read` | Looking up, listing and reading |
+//! | `read`, `decoded` | Looking up, listing and reading |
 //! | `links` | The same with links followed, for HTTP and S3 |
+//! | `served` | What a gateway goes on serving while it is cut off |
 //! | `dates` | The dates that mirrors go by |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
@@ -27,6 +28,7 @@ mod compare;
 mod cut;
 mod datasets;
 mod dates;
+mod decoded;
 mod described;
 mod distinct;
 mod error;
@@ -37,6 +39,7 @@ mod links;
 mod page;
 mod publish;
 mod read;
+mod served;
 mod store;
 mod survey;
 mod tree;
@@ -48,6 +51,7 @@ pub use catalog::{Basis, Catalog, Dataset, OUTDATED, Settings, Version};
 pub use cut::Cuts;
 pub use datasets::Datasets;
 pub use dates::{Dates, Fallbacks};
+pub use decoded::Decoded;
 pub use described::{Described, escape};
 pub use error::{Error, Result};
 pub use files::Files;
@@ -57,6 +61,7 @@ pub use links::{Links, Reached, Unlisted};
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
 pub use publish::{AllowEmpty, Built, Options, Source, Unsent};
 pub use read::{Listing, Walk};
+pub use served::{Renewal, Sent, Served};
 pub use store::{Fabric, Store};
 pub use tree::TreeBuilder;
 

@@ -2,6 +2,7 @@
 
 use crate::{Error, Result};
 use alloc::{format, string::String, vec::Vec};
+use core::cmp::Ordering;
 use selvedge_role::stored;
 use selvedge_types::file::ChunkList;
 use selvedge_types::{Bytes, Hash};
@@ -134,7 +135,12 @@ impl File {
 
     /// The name whose takedown bans these bytes as a file of any dataset. No chunk can have it.
     pub fn ban(&self) -> Hash {
-        Hash(blake3::derive_key("selvedge dataset ban 1", &self.hash().0))
+        File::ban_of(self.hash())
+    }
+
+    /// The same for the file that has this [hash](File::hash).
+    pub fn ban_of(hash: Hash) -> Hash {
+        Hash(blake3::derive_key("selvedge dataset ban 1", &hash.0))
     }
 
     fn totals(&self) -> Totals {
@@ -190,6 +196,13 @@ impl Entry {
     /// paths in the order of their bytes.
     pub fn key(&self) -> Vec<u8> {
         Entry::key_of(&self.name, matches!(self.kind, Kind::Folder(_)))
+    }
+
+    /// How its [key](Entry::key) compares with `key`.
+    pub(crate) fn cmp_key(&self, key: &[u8]) -> Ordering {
+        let (start, rest) = key.split_at(key.len().min(self.name.len()));
+        let end: &[u8] = if matches!(self.kind, Kind::Folder(_)) { b"/" } else { b"" };
+        self.name[..].cmp(start).then_with(|| end.cmp(rest))
     }
 
     /// The [key](Entry::key) that an entry would have.
@@ -267,6 +280,25 @@ impl Page {
                 (all.first()?.first.clone(), all.last()?.last.clone())
             }
         })
+    }
+
+    /// Whether its lowest and highest keys are what `branch` says.
+    pub fn spans(&self, Branch { first, last, .. }: &Branch) -> bool {
+        match self {
+            Page::Entries(all) => (all.first().zip(all.last()))
+                .is_some_and(|(a, z)| a.cmp_key(first).is_eq() && z.cmp_key(last).is_eq()),
+            Page::Branches { branches: all, .. } => {
+                all.first().zip(all.last()).is_some_and(|(a, z)| a.first == first && z.last == last)
+            }
+        }
+    }
+
+    /// How many entries or branches it has.
+    pub fn len(&self) -> usize {
+        match self {
+            Page::Entries(all) => all.len(),
+            Page::Branches { branches, .. } => branches.len(),
+        }
     }
 
     /// Its files, with their names.

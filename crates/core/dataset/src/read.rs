@@ -3,7 +3,7 @@
 use crate::page::{Page, names};
 use crate::{Address, Branch, Content, Datasets, Entry, Error, File, Kind, Node, Result};
 use crate::{Dataset, Store, Version, join};
-use alloc::{boxed::Box, collections::VecDeque, format, vec, vec::Vec};
+use alloc::{boxed::Box, collections::VecDeque, format, sync::Arc, vec, vec::Vec};
 use core::ops::Range;
 use futures_util::future::try_join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -19,7 +19,7 @@ const RECENT_PAGES: usize = 16;
 
 /// The pages that lookups have just read.
 #[derive(Default)]
-pub(crate) struct Recent(VecDeque<(Hash, Page)>);
+pub(crate) struct Recent(VecDeque<(Hash, Arc<Page>)>);
 
 impl<S: Store> Datasets<S> {
     /// As [`resolve`](Self::resolve), for a reader with no token. It gives `None` alike for a
@@ -75,25 +75,26 @@ impl<S: Store> Datasets<S> {
         folder: Node,
         name: &[u8],
     ) -> Result<Option<Entry>> {
-        for key in [false, true].map(|is_folder| Entry::key_of(name, is_folder)) {
+        let of_folder = Entry::key_of(name, true);
+        for key in [name, &of_folder] {
             let mut next = Some((folder.hash, None));
             while let Some((hash, branch)) = next.take() {
                 let page = match recent.0.iter().position(|it| it.0 == hash) {
                     Some(at) => recent.0.remove(at).expect("it was just found").1,
-                    None => self.page(hash, branch).await?,
+                    None => self.page(hash, branch, true).await?,
                 };
                 recent.0.truncate(RECENT_PAGES - 1);
                 recent.0.push_front((hash, page));
-                match &recent.0[0].1 {
+                match &*recent.0[0].1 {
                     Page::Entries(all) => {
-                        let found = all.get(all.partition_point(|it| it.key() < key));
+                        let found = all.get(all.partition_point(|it| it.cmp_key(key).is_lt()));
                         if let Some(entry) = found.filter(|it| it.name == name) {
                             return Ok(Some(entry.clone()));
                         }
                     }
                     Page::Branches { depth, branches: all } => {
-                        let found = all.get(all.partition_point(|it| it.last < key));
-                        next = (found.filter(|it| it.first <= key))
+                        let found = all.get(all.partition_point(|it| *it.last < *key));
+                        next = (found.filter(|it| *it.first <= *key))
                             .map(|it| (it.node.hash, Some(((*depth).into(), it.clone()))));
                     }
                 }
@@ -137,19 +138,16 @@ impl<S: Store> Datasets<S> {
         self.check_not_banned(file).await?;
         let end = range.end.min(file.bytes());
         let range = range.start.min(end)..end;
-        let list = match &file.content {
+        let (list, range) = match &file.content {
             Content::Inline(bytes) => {
                 let bytes = bytes.slice(range.start as usize..range.end as usize);
                 return Ok(stream::iter([Ok(bytes)]).left_stream());
             }
             &Content::Piece { hash, bytes } => {
-                ChunkList { depth: 0, parts: vec![Part { hash, bytes }] }
+                (ChunkList { depth: 0, parts: vec![Part { hash, bytes }] }, range)
             }
             Content::Listed { list, .. } => {
-                let found = ChunkList::decode(&self.chunk(list.hash).await?)?;
-                (found.bytes() == file.bytes())
-                    .then_some(found)
-                    .ok_or(FileError::Mismatch(list.hash))?
+                self.parts_with(Part { hash: list.hash, bytes: file.bytes() }, range).await?
             }
         };
         let datasets = self.clone();
@@ -162,29 +160,42 @@ impl<S: Store> Datasets<S> {
         Ok(file::read(&list, range, window, fetch).map(unless_banned).right_stream())
     }
 
-    /// Refuses a file that has been taken down.
-    pub async fn check_not_banned(&self, file: &File) -> Result {
-        refuse_if(self.0.is_banned(file.ban()).await?)
+    /// The bytes `range` of a file that has been [checked](Self::check_not_banned), if one chunk has
+    /// them all. The range must lie in the file.
+    pub async fn within_a_piece(&self, file: &File, range: Range<u64>) -> Result<Option<Bytes>> {
+        let cut = |bytes: &Bytes, it: Range<u64>| bytes.slice(it.start as usize..it.end as usize);
+        let (piece, range) = match &file.content {
+            Content::Inline(bytes) => return Ok(Some(cut(bytes, range))),
+            &Content::Piece { hash, bytes } => (Part { hash, bytes }, range),
+            Content::Listed { list, .. } => {
+                match self.parts_with(Part { hash: list.hash, bytes: file.bytes() }, range).await? {
+                    (ChunkList { parts, .. }, range) if parts.len() == 1 => (parts[0], range),
+                    _ => return Ok(None),
+                }
+            }
+        };
+        match self.chunk(piece.hash).await? {
+            bytes if bytes.len() as u64 == piece.bytes => Ok(Some(cut(&bytes, range))),
+            _ => Err(FileError::Mismatch(piece.hash).into()),
+        }
     }
 
-    async fn chunk(&self, hash: Hash) -> Result<Bytes> {
+    /// Refuses a file that has been taken down.
+    pub async fn check_not_banned(&self, file: &File) -> Result {
+        self.checked_hash(file).await.map(drop)
+    }
+
+    /// The same, and gives its [hash](File::hash), which a small file's bytes are read for.
+    pub async fn checked_hash(&self, file: &File) -> Result<Hash> {
+        let hash = file.hash();
+        refuse_if(self.0.is_banned(File::ban_of(hash)).await?).map(|()| hash)
+    }
+
+    pub(crate) async fn chunk(&self, hash: Hash) -> Result<Bytes> {
         self.0.get(hash).await?.ok_or_else(|| {
             Error::Broken(format!(
                 "the fabric lacks chunk {hash}; its version may have been retired"
             ))
-        })
-    }
-
-    /// Reads a page, which must be what the `branch` that leads to it says, at that height.
-    async fn page(&self, hash: Hash, branch: Option<(u16, Branch)>) -> Result<Page> {
-        let fits = |page: &Page| {
-            branch.is_none_or(|(height, it)| {
-                page.height() == height && page.span() == Some((it.first, it.last))
-            })
-        };
-        let page = Page::decode(&self.chunk(hash).await?).filter(fits);
-        page.ok_or_else(|| {
-            Error::Broken(format!("chunk {hash} is not the page that its tree needs"))
         })
     }
 }
@@ -228,23 +239,25 @@ impl<S: Store> Listing<S> {
     async fn fill(&mut self, has: &mut Has<'_>) -> Result {
         while self.ready.is_empty() && (self.top.is_some() || !self.unread.is_empty()) {
             let mut reads =
-                Vec::from_iter(self.top.take().map(|top| self.datasets.page(top, None)));
+                Vec::from_iter(self.top.take().map(|top| self.datasets.page(top, None, false)));
             while reads.len() < self.width
                 && let Some((height, branch)) =
                     self.unread.pop_if(|it| it.0 == 0 || reads.is_empty())
             {
                 if branch.last >= self.from && !has(&branch) {
-                    reads.push(self.datasets.page(branch.node.hash, Some((height, branch))));
+                    reads.push(self.datasets.page(branch.node.hash, Some((height, branch)), false));
                     if height > 0 {
                         break;
                     }
                 }
             }
             for page in try_join_all(reads).await? {
-                match page {
+                match Arc::unwrap_or_clone(page) {
                     Page::Entries(entries) => {
                         self.width = READ_AHEAD.min(self.width + 1);
-                        self.ready.extend(entries.into_iter().filter(|it| it.key() >= self.from));
+                        self.ready.extend(
+                            entries.into_iter().filter(|it| it.cmp_key(&self.from).is_ge()),
+                        );
                     }
                     Page::Branches { depth, branches } => {
                         self.unread.extend(branches.into_iter().rev().map(|it| (depth.into(), it)));

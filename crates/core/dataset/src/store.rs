@@ -1,7 +1,7 @@
 //! What datasets need of a fabric.
 
-use crate::{Basis, Catalog, Result, Version};
-use alloc::string::ToString;
+use crate::{Basis, Catalog, Dataset, Decoded, Result, Version};
+use alloc::{boxed::Box, string::ToString};
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
 use selvedge_types::file::{in_turn, persist};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
@@ -32,6 +32,20 @@ pub trait Store: Clone {
     fn dated(&self, version: Version) -> impl Future<Output = Version> {
         async move { version }
     }
+    /// What the catalog says of a version, or of the latest, at some moment of this call.
+    fn catalogued(
+        &self,
+        name: &str,
+        version: Option<u64>,
+    ) -> impl Future<Output = Result<Option<Dataset>>> {
+        self.call(Catalog::of(name).resolve(name.into(), version))
+    }
+    /// See [`Fabric::recall`].
+    fn recalled(&self, _hash: &Hash) -> Option<Decoded> {
+        None
+    }
+    /// See [`Fabric::remember`].
+    fn note(&self, _hash: Hash, _decoded: Decoded) {}
 }
 
 /// Whatever submits operations.
@@ -67,6 +81,23 @@ pub trait Fabric: Clone + Send + Sync {
     fn turn_to_ask(&self) -> impl Future<Output = impl Send> + Send {
         async {}
     }
+
+    /// What [`Store::catalogued`] gives, if it has its many readers share their questions.
+    fn look_up(
+        &self,
+        _name: &str,
+        _version: Option<u64>,
+    ) -> impl Future<Output = Option<Result<Option<Dataset>>>> + Send {
+        async { None }
+    }
+
+    /// A page or a list that it has been given to remember.
+    fn recall(&self, _hash: &Hash) -> Option<Decoded> {
+        None
+    }
+
+    /// Takes a page or a list that a reader has needed. It may forget it at any time.
+    fn remember(&self, _hash: Hash, _decoded: Decoded) {}
 }
 
 fn insist(fabric: &impl Fabric, operation: Operation) -> impl Future<Output = Outcome> + Send {
@@ -76,7 +107,7 @@ fn insist(fabric: &impl Fabric, operation: Operation) -> impl Future<Output = Ou
 
 impl<F: Fabric> Store for F {
     async fn get(&self, hash: Hash) -> Result<Option<Bytes>> {
-        Ok(insist(self, Operation::Get(hash)).await?.into_chunk()?)
+        Ok(Box::pin(insist(self, Operation::Get(hash))).await?.into_chunk()?)
     }
 
     async fn put(&self, pin: PinId, bytes: Bytes) -> Result {
@@ -92,7 +123,7 @@ impl<F: Fabric> Store for F {
         if let Some(is_listed) = self.lists_takedown(&hash) {
             return Ok(is_listed);
         }
-        match insist(self, Operation::GetHeld(hash)).await {
+        match Box::pin(insist(self, Operation::GetHeld(hash))).await {
             Err(Failure::Gone(_)) => Ok(true),
             // The quorum that lacks it would have said so if it were taken down.
             Err(Failure::Refused { cause, .. }) if cause == Failure::NO_GOOD_COPY => Ok(false),
@@ -124,6 +155,21 @@ impl<F: Fabric> Store for F {
 
     fn dated(&self, version: Version) -> impl Future<Output = Version> {
         self.date(version)
+    }
+
+    async fn catalogued(&self, name: &str, version: Option<u64>) -> Result<Option<Dataset>> {
+        match self.look_up(name, version).await {
+            Some(found) => found,
+            None => Box::pin(self.call(Catalog::of(name).resolve(name.into(), version))).await,
+        }
+    }
+
+    fn recalled(&self, hash: &Hash) -> Option<Decoded> {
+        self.recall(hash).filter(|_| !self.knows_ban(hash))
+    }
+
+    fn note(&self, hash: Hash, decoded: Decoded) {
+        self.remember(hash, decoded);
     }
 }
 

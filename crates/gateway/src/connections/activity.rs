@@ -3,6 +3,7 @@
 use super::arrival::Arrival;
 use super::presence::Presence;
 use super::{Held, Resource, lock};
+use crate::threads::Seat;
 use selvedge_types::op_id::Patron;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
@@ -123,6 +124,7 @@ pub struct Connection {
     pub(super) number: u64,
     pub(super) activity: Mutex<Activity>,
     pub(super) closed: Notify,
+    pub seat: Seat,
 }
 
 /// Keeps a connection from counting as idle. A reply's body holds it.
@@ -154,7 +156,7 @@ impl Connection {
             has_unread_body: false,
             held: Held::default(),
         });
-        Connection { number, activity, closed: Notify::new() }
+        Connection { number, activity, closed: Notify::new(), seat: Seat::default() }
     }
 
     /// Dates a request whose head has just been parsed, before any more is read.

@@ -79,6 +79,16 @@ impl Watched<'_> {
         }
     }
 
+    /// Has the connection's new thread hear of the socket by itself. Otherwise the old one tells it.
+    fn follow_move(&mut self) {
+        if self.connection.seat.has_just_moved() {
+            let copy = SockRef::from(&self.socket).try_clone();
+            if let Ok(socket) = copy.and_then(|it| TcpStream::from_std(it.into())) {
+                (self.socket, self.looks, self.checks) = (socket, None, None);
+            }
+        }
+    }
+
     /// Has the connection polled again within [`CHECK`].
     fn keep_checking(&mut self, cx: &mut Context) {
         let checks = self.checks.get_or_insert_with(|| every(CHECK));
@@ -141,6 +151,7 @@ impl AsyncRead for Watched<'_> {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        self.follow_move();
         let (began, room) = (Instant::now(), buffer.remaining());
         if Pin::new(&mut self.socket).poll_read(cx, buffer)?.is_pending() {
             self.keep_checking(cx);
@@ -162,6 +173,7 @@ impl AsyncWrite for Watched<'_> {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.follow_move();
         self.check_empty();
         let polled =
             self.connection.note_write(Pin::new(&mut self.socket).poll_write_vectored(cx, parts));

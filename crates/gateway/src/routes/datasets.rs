@@ -11,18 +11,20 @@ use super::listing::{self, Row};
 use super::ranges::Rules;
 use super::{Answer, chunks};
 use crate::auth::Granted;
+use crate::catalogs::Catalogs;
 use crate::connections::Connection;
 use crate::error::Error;
 use crate::reply::{self, Reply};
-use crate::sharing::Reads;
+use crate::sharing::{Pages, Reads};
 use crate::transfers::Transfer;
 use crate::{Gateway, caching, public};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, http::request::Parts};
 use percent_encoding::percent_decode_str;
-use selvedge_dataset::{Address, Dataset, Datasets, Fabric, Kind, Version, escape};
+use selvedge_dataset::{Address, Dataset, Datasets, Decoded, Fabric, Kind, Version, escape};
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
+use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
@@ -43,6 +45,9 @@ pub struct Peer {
     /// The inner count is that of the requests.
     #[allow(clippy::redundant_allocation)]
     reads: Arc<Arc<Reads>>,
+    pages: Arc<Pages>,
+    catalogs: Arc<Catalogs>,
+    patron: Patron,
     read: chunks::Read,
     is_crowded: bool,
     transfer: Transfer,
@@ -90,6 +95,22 @@ impl Fabric for Peer {
     fn lists_takedown(&self, hash: &Hash) -> Option<bool> {
         Some(self.view.check_not_deleted(hash, PinId::PERMANENT).is_err())
     }
+
+    async fn look_up(
+        &self,
+        name: &str,
+        version: Option<u64>,
+    ) -> Option<selvedge_dataset::Result<Option<Dataset>>> {
+        Some(self.catalogs.ask((self.patron, self.access), name, version).await)
+    }
+
+    fn recall(&self, hash: &Hash) -> Option<Decoded> {
+        self.pages.get(hash).filter(|_| (self.read)(*hash) == Operation::Get(*hash))
+    }
+
+    fn remember(&self, hash: Hash, decoded: Decoded) {
+        self.pages.offer(hash, decoded);
+    }
 }
 
 pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
@@ -110,6 +131,9 @@ pub async fn of(gateway: &Gateway, granted: &Granted) -> Result<Datasets<Peer>, 
         access: granted.access(),
         view,
         reads: Arc::new(reads),
+        pages: gateway.sharing.pages(budget / 2),
+        catalogs: gateway.catalogs.clone(),
+        patron: crate::patron::current(),
         read: Operation::Get,
         is_crowded,
         transfer: gateway.transfers.begin(),
@@ -144,6 +168,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Err(none) => (Granted::STRANGER, Some(none)),
         Ok(granted) => (granted, None),
     };
+    on.seat.ask_to_move();
     let mut datasets = of(gateway, &granted).await?;
     datasets.0.is_for_stranger = stranger.is_some();
     datasets.0.may_be_mirror = head.headers.get(header::ACCEPT).is_none_or(|it| it != reply::JSON);
@@ -156,7 +181,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     if name.is_empty() {
         return match mirrors::refuse_list(head, None) {
             Some(refusal) => Ok(refusal),
-            None => all(&datasets, head).await,
+            None => Box::pin(all(&datasets, head)).await,
         };
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
@@ -170,7 +195,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         None => datasets.resolve(name, number).await?,
     };
     if version.is_empty() {
-        return versions(&datasets, head, &dataset).await;
+        return Box::pin(versions(&datasets, head, &dataset)).await;
     }
     let is_changing = address.version.is_none() || latest::has_led_here(head);
     let mut reply = in_version(gateway, &datasets, head, &address, &dataset, path).await?;
@@ -205,7 +230,7 @@ async fn in_version(
         Kind::File(it) => file::reply(datasets, head, dataset, &found.entry, it, Rules::Web).await,
         _ => match listing::add_slash(head) {
             Some(redirect) => Ok(redirect),
-            None => folder::reply(gateway, datasets, head, address, dataset, found).await,
+            None => Box::pin(folder::reply(gateway, datasets, head, address, dataset, found)).await,
         },
     }
 }

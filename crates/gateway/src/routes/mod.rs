@@ -351,7 +351,9 @@ impl Gateway {
     }
 
     async fn view(&self) -> Result<Arc<View>, Error> {
-        let view = self.visit(|host| host.peer().view().cloned()).await?;
+        let views =
+            self.views.get_or_try_init(|| Box::pin(self.visit(|host| host.views()))).await?;
+        let view = views.borrow().clone();
         view.ok_or_else(|| Error::refused("the peer has no view yet", Duration::ZERO))
     }
 

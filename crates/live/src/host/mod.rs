@@ -23,7 +23,7 @@ use selvedge_peer::{Config, Identity, Input, Peer, SoleRights, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Now, Outputs, Probe, SmolStr};
-use selvedge_view::{Applicant, Unshared};
+use selvedge_view::{Applicant, Unshared, View};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -102,6 +102,7 @@ pub struct Host {
     /// Whether it was told to leave, so that its removal is an orderly end.
     is_leaving: bool,
     is_parting: watch::Sender<bool>,
+    views: watch::Sender<Option<Arc<View>>>,
     clock: Clock,
     links: Links,
     keyring: Arc<ProcessKeyring>,
@@ -195,6 +196,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         unflushed: true,
         is_leaving: false,
         is_parting: watch::Sender::new(false),
+        views: watch::Sender::new(None),
         clock,
         links,
         keyring,
@@ -298,6 +300,12 @@ impl Host {
     /// Follows [`Peer::is_parting`].
     pub fn parting(&self) -> watch::Receiver<bool> {
         self.is_parting.subscribe()
+    }
+
+    /// Follows its view, which is there before any outcome that rests on it.
+    pub fn views(&self) -> watch::Receiver<Option<Arc<View>>> {
+        self.views.send_replace(self.peer.view().cloned());
+        self.views.subscribe()
     }
 
     /// Puts its removal off for a moment. See [`Input::StillServing`].

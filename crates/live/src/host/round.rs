@@ -229,8 +229,18 @@ impl EventLoop {
         if self.host.peer.is_listed() {
             self.host.belonging.follow(Some(self.host.peer.history()));
         }
-        let Host { peer, out, links, disk, boot_record, logbook, is_leaving, is_parting, .. } =
-            &mut self.host;
+        let Host {
+            peer,
+            out,
+            links,
+            disk,
+            boot_record,
+            logbook,
+            is_leaving,
+            is_parting,
+            views,
+            ..
+        } = &mut self.host;
         if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {
             self.ending = Some(Err(error));
         }
@@ -261,6 +271,7 @@ impl EventLoop {
                 Event::ViewAdopted { version, .. } => {
                     is_parting.send_replace(peer.is_parting());
                     let view = peer.view().cloned();
+                    views.send_replace(view.clone());
                     crate::watchdog::on_view(view.clone());
                     view.iter()
                         .filter(|view| view.version() == *version)

@@ -4,6 +4,7 @@ use crate::support::{Fabric, eventually, noise};
 use selvedge::Hash;
 use std::fs;
 use std::io::{Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The head in lower case, and the body.
 fn ask(fabric: &Fabric, path: &str, header: &str) -> (String, Vec<u8>) {
@@ -199,4 +200,80 @@ fn a_long_download_ends_at_a_takedown_or_when_its_dataset_turns_private() {
         let sent = socket.read_to_end(&mut Vec::new()).unwrap_or(0);
         assert!(sent < size, "{change:?}");
     }
+}
+
+fn status_of(fabric: &Fabric, path: &str) -> String {
+    ask(fabric, path, "Accept: */*").0[9..12].into()
+}
+
+#[test]
+fn a_crowd_shares_its_questions_and_each_read_sees_the_last_change() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/file"), "text").unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    let (address, is_over) = (&fabric.peer(0)["http"], AtomicBool::new(false));
+    let queries = || -> u64 {
+        let of = |peer| fabric.status(peer).unwrap()["counters"]["role_queries"].as_u64().unwrap();
+        (0..3).map(of).sum()
+    };
+    // All of a round's requests are sent before any answer is read.
+    let crowd = || {
+        let connect = |_| std::net::TcpStream::connect(address.as_str().unwrap()).unwrap();
+        let mut sockets = Vec::from_iter((0..100).map(connect));
+        sockets.iter_mut().for_each(|it| it.write_all(b"GET /d/obs/1/file HTTP/1.0\r\n").unwrap());
+        fabric.pause(0);
+        sockets.iter_mut().for_each(|it| it.write_all(b"\r\n").unwrap());
+        fabric.signal(0, "CONT");
+        sockets.iter_mut().for_each(|it| _ = it.read_to_end(&mut Vec::new()).unwrap());
+    };
+    let before = queries();
+    crowd();
+    assert!(queries() - before < 50, "each reader has asked the catalog");
+
+    let seen = std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    status_of(&fabric, "/d/obs/1/file");
+                }
+            });
+        }
+        let seen = Vec::from_iter(["--private", "--public"].repeat(5).into_iter().map(|setting| {
+            fabric.run(&["dataset", "set", "obs", setting]);
+            status_of(&fabric, "/d/obs/1/file")
+        }));
+        is_over.store(true, Relaxed);
+        seen
+    });
+    assert_eq!(seen, ["401", "200"].repeat(5));
+}
+
+#[test]
+fn a_site_that_is_cut_off_serves_the_public_versions_that_it_has_served() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3", "--sites", "3"]);
+    let bytes = noise(300_000);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/f"), &bytes).unwrap();
+    for name in ["open", "closed", "retired"] {
+        fabric.json(&["dataset", "publish", name, "tree", "--public"]);
+        assert!(ask(&fabric, &format!("/d/{name}/1/f"), "Accept: */*").1 == bytes);
+    }
+    // No reader tells the gateway of these.
+    fabric.json(&["dataset", "set", "closed", "--private"]);
+    fabric.json(&["dataset", "retire", "retired@1"]);
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    (1..3).for_each(|peer| fabric.pause(peer));
+    let read = ask(&fabric, "/d/open/1/f", "Accept: */*");
+    let others = std::thread::scope(|scope| {
+        let paths = ["/d/closed/1/f", "/d/retired/1/f", "/d/open/latest/f"];
+        paths.map(|path| scope.spawn(|| status_of(&fabric, path))).map(|it| it.join().unwrap())
+    });
+    (1..3).for_each(|peer| fabric.signal(peer, "CONT"));
+    assert!(read.1 == bytes, "{}", read.0);
+    assert!(others.iter().all(|it| it.starts_with('5')), "{others:?}");
+    eventually("the change", || {
+        fabric.run(&["dataset", "set", "open", "--private"]).status.success()
+    });
+    eventually("the end of the cut", || status_of(&fabric, "/d/open/1/f") == "401");
 }

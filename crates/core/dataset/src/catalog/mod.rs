@@ -76,6 +76,10 @@ pub struct Catalog {
     asked_ms: u64,
 }
 
+pub(crate) fn catalog_of(name: &str) -> u64 {
+    u64::from(Hash::of(name.as_bytes()).0[0]) % CATALOGS
+}
+
 pub(crate) fn check_quota(name: &str, used: u64, quota: u64) -> Result {
     ensure!(
         quota == 0 || used <= quota,
@@ -87,7 +91,7 @@ pub(crate) fn check_quota(name: &str, used: u64, quota: u64) -> Result {
 impl Catalog {
     /// The catalog that has the dataset `name`.
     pub fn of(name: &str) -> CatalogRef {
-        Catalog::at(u64::from(Hash::of(name.as_bytes()).0[0]) % CATALOGS)
+        Catalog::at(catalog_of(name))
     }
 
     fn is_live(&self, pin: PinId) -> bool {
@@ -305,6 +309,15 @@ impl Catalog {
         ensure!(held.is_some() || !was_given, "{NOT_KEPT}");
         let version = held.map(|it| versions::not_ahead(cx, &name, it.version)).transpose()?;
         Ok(record.zip(version).map(|(record, version)| record.at(name, version)))
+    }
+
+    /// Whether each of these versions is kept, and anyone may read it.
+    pub fn are_public(&self, cx: &Context, versions: Vec<(String, u64)>) -> Result<Vec<bool>> {
+        let is_public = |name| Ok(DATASETS.get(cx, name)?.is_some_and(|it| it.is_public));
+        versions
+            .iter()
+            .map(|it| is_public(&it.0).map(|is| is && VERSIONS.contains(cx, it)))
+            .collect()
     }
 
     /// The first `most` datasets after a name, and no more than 1,000.

@@ -8,6 +8,7 @@ use crate::routes::ranges::{self, Rules};
 use crate::routes::{Answer, files};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use headers::HeaderMapExt;
+use http_body_util::{Either, Full};
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use selvedge_dataset::{Content, Dataset, Datasets, Entry, File, Modified, escape};
@@ -38,8 +39,8 @@ pub async fn reply(
     file: &File,
     rules: Rules,
 ) -> Answer {
-    datasets.check_not_banned(file).await?;
-    let (tag, date) = (rules.tag(file.hash()), date(dataset.version.date_of(entry.modified)));
+    let hash = datasets.checked_hash(file).await?;
+    let (tag, date) = (rules.tag(hash), date(dataset.version.date_of(entry.modified)));
     let mut stated = hyper::HeaderMap::new();
     // A mirror may have a date from a clock that was ahead. Given none, wget fetches the file and forgets that.
     let is_ahead = |it: headers::IfModifiedSince| SystemTime::from(it) > SystemTime::now();
@@ -53,7 +54,9 @@ pub async fn reply(
     let mut reply = match unchanged(head, &tag)?.or(by_date) {
         Some(reply) => reply,
         None => {
-            let names = stated.iter().filter(|it| goes_by_date || it.0 == header::ETAG);
+            let is_asked = head.headers.contains_key(header::IF_RANGE);
+            let names =
+                stated.iter().filter(|it| is_asked && (goes_by_date || it.0 == header::ETAG));
             let names = Vec::from_iter(names.flat_map(|it| it.1.to_str().map(String::from)));
             let wanted = ranges::wanted(head, &names, file.bytes(), rules)?;
             send(datasets, head, dataset, entry, file, wanted).await?
@@ -85,8 +88,18 @@ async fn send(
         reply.headers_mut().typed_insert(headers::ContentType::from(kind));
         (reply, vec![(String::new(), range)])
     };
-    let mut pieces = read(datasets, dataset, file, parts, &mut reply).fuse();
     let is_whole = head.method == Method::GET && reply.status() == StatusCode::OK;
+    if let ([(_, range)], &Method::GET) = (&parts[..], &head.method)
+        && range.end - range.start <= reply::SMALL_BYTES
+        && let Some(body) = datasets.within_a_piece(file, range.clone()).await?
+    {
+        if is_whole && shows_utf8(&body) {
+            reply.extensions_mut().insert(Utf8);
+        }
+        *reply.body_mut() = Either::Left(Full::new(body));
+        return Ok(reply);
+    }
+    let mut pieces = read(datasets, dataset, file, parts, &mut reply).fuse();
     let first = if is_whole { pieces.try_next().await? } else { None };
     if first.as_deref().is_some_and(shows_utf8) {
         reply.extensions_mut().insert(Utf8);

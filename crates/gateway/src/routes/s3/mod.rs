@@ -58,6 +58,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
         Method::OPTIONS => return Ok(public::preflight()),
         _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
     }
+    on.seat.ask_to_move();
     let mut datasets =
         datasets::of(gateway, &crate::auth::Granted::STRANGER).await.map_err(failed)?;
     datasets.0.is_for_stranger = true;
@@ -93,7 +94,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
     service.set_validation(service::Names);
     let service = service.build();
     // It would log each of a stranger's mistakes as an error.
-    let answer = service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?);
+    let answer = Box::pin(service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?));
     let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
     let answer = answer.map_err(|_| s3_error!(InternalError))?;
     let is_hushed = [StatusCode::BAD_REQUEST, StatusCode::GONE].contains(&answer.status())

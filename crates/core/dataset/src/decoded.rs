@@ -1,0 +1,112 @@
+//! Pages and lists as readers use them, so that one who reads often need decode each only once.
+
+use crate::page::Page;
+use crate::{Branch, Datasets, Entry, Error, Result, Store};
+use alloc::{format, sync::Arc, vec::Vec};
+use core::ops::Range;
+use selvedge_types::Hash;
+use selvedge_types::file::{ChunkList, FileError, Part};
+
+/// What the allocator adds to the two fields of an entry or a branch.
+const OVERHEAD: usize = 48;
+
+/// A chunk that has been checked to be a page or a list.
+#[derive(Clone, Debug)]
+pub struct Decoded {
+    form: Form,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+enum Form {
+    Page(Arc<Page>),
+    List(Arc<List>),
+}
+
+impl Decoded {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+#[derive(Debug)]
+struct List {
+    list: ChunkList,
+    /// Where each part ends.
+    ends: Vec<u64>,
+}
+
+impl List {
+    fn bytes(&self) -> u64 {
+        self.ends.last().copied().unwrap_or(0)
+    }
+}
+
+impl<S: Store> Datasets<S> {
+    /// Reads a page, which must be what the `branch` that leads to it says, at that height. Only
+    /// lookups have it remembered, since a listing seldom comes back.
+    pub(crate) async fn page(
+        &self,
+        hash: Hash,
+        branch: Option<(u16, Branch)>,
+        is_lookup: bool,
+    ) -> Result<Arc<Page>> {
+        let broken = || Error::Broken(format!("chunk {hash} is not the page that its tree needs"));
+        let page = match self.0.recalled(&hash) {
+            Some(Decoded { form: Form::Page(page), .. }) => page,
+            _ => {
+                let chunk = self.chunk(hash).await?;
+                let page = Arc::new(Page::decode(&chunk).ok_or_else(broken)?);
+                if is_lookup {
+                    let bytes = chunk.len() + page.len() * (size_of::<Entry>() + OVERHEAD);
+                    self.0.note(hash, Decoded { form: Form::Page(page.clone()), bytes });
+                }
+                page
+            }
+        };
+        let fits = branch.is_none_or(|(height, it)| page.height() == height && page.spans(&it));
+        fits.then_some(page).ok_or_else(broken)
+    }
+
+    async fn chunk_list(&self, hash: Hash) -> Result<Arc<List>> {
+        if let Some(Decoded { form: Form::List(list), .. }) = self.0.recalled(&hash) {
+            return Ok(list);
+        }
+        let (list, mut end) = (ChunkList::decode(&self.chunk(hash).await?)?, 0);
+        let ends = Vec::from_iter(list.parts.iter().map(|part| {
+            end += part.bytes;
+            end
+        }));
+        let bytes = size_of_val(&ends[..]) + size_of_val(&list.parts[..]);
+        let list = Arc::new(List { list, ends });
+        self.0.note(hash, Decoded { form: Form::List(list.clone()), bytes });
+        Ok(list)
+    }
+
+    /// The fewest parts under the list `top` that have `range`, and where it lies in them.
+    pub(crate) async fn parts_with(
+        &self,
+        mut top: Part,
+        mut range: Range<u64>,
+    ) -> Result<(ChunkList, Range<u64>)> {
+        let mut expected = None;
+        loop {
+            let found = self.chunk_list(top.hash).await?;
+            let List { list: ChunkList { depth, parts }, ends } = &*found;
+            if found.bytes() != top.bytes || expected.is_some_and(|it| it != *depth) {
+                return Err(FileError::Mismatch(top.hash).into());
+            } else if range.is_empty() {
+                return Ok((ChunkList::default(), 0..0));
+            }
+            let [first, last] =
+                [range.start, range.end - 1].map(|at| ends.partition_point(|&end| end <= at));
+            let start = ends[first] - parts[first].bytes;
+            range = range.start - start..range.end - start;
+            if first < last || *depth == 0 {
+                return Ok((ChunkList { depth: *depth, parts: parts[first..=last].into() }, range));
+            }
+            (top, expected) = (parts[first], Some(depth - 1));
+        }
+    }
+}

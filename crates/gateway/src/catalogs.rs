@@ -1,0 +1,169 @@
+//! Lets the readers of a version share their questions to its catalog.
+//!
+//! **A reader gets only the answer to a question that was sent after it asked.** So it sees every
+//! change that was acknowledged before its request began. The one exception is a gateway that has
+//! been out of reach of most peers for seconds: it gives what it has [`Served`].
+
+use crate::connections::lock;
+use futures_util::future::join_all;
+use selvedge_dataset::{Dataset, Fabric, Result, Served, Store};
+use selvedge_live::PeerHandle;
+use selvedge_types::operation::{Failure, Operation, Outcome};
+use selvedge_types::{Duration, SmolStr, net::Access, op_id::Patron};
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
+
+/// The next question waits so long at most for the last one's answer, since a catalog may be far.
+const PATIENCE: Duration = Duration::from_millis(2);
+
+/// How often the catalogs are asked about all that has been served.
+const RENEWAL: Duration = Duration::from_secs(4);
+
+/// The gateway is cut off once it has had no majority at so many looks in a row. A peer that was
+/// only paused has one again before that.
+const LOOK: Duration = Duration::from_secs(1);
+const LOOKS: u32 = 3;
+
+/// A dataset, a number unless it is the latest, and the token that the catalog is to judge.
+type Question = (SmolStr, Option<u64>, Access);
+type Answer = Result<Option<Dataset>>;
+type Reader = (Patron, oneshot::Sender<Answer>);
+
+pub struct Catalogs {
+    peer: PeerHandle,
+    /// Who waits for the next sending of each question that has a task.
+    waiting: Mutex<HashMap<Question, Vec<Reader>>>,
+    /// The peer's, where they are asked.
+    runtime: Handle,
+    served: Mutex<Served>,
+    has_served: Notify,
+    is_cut_off: AtomicBool,
+}
+
+#[derive(Clone)]
+struct Asker(PeerHandle);
+
+impl Fabric for Asker {
+    fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
+        self.0.execute(operation)
+    }
+
+    fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {
+        tokio::time::sleep(span)
+    }
+}
+
+impl Catalogs {
+    pub fn new(peer: PeerHandle) -> Catalogs {
+        let (waiting, served, has_served, is_cut_off) = Default::default();
+        Catalogs { peer, waiting, runtime: Handle::current(), served, has_served, is_cut_off }
+    }
+
+    pub async fn ask(
+        self: &Arc<Self>,
+        (patron, access): (Patron, Access),
+        name: &str,
+        version: Option<u64>,
+    ) -> Answer {
+        let (question, (sender, answer)) =
+            ((SmolStr::new(name), version, access), oneshot::channel());
+        let begin = |question: &Question| {
+            self.runtime.spawn(self.clone().keep_asking(question.clone()));
+            Vec::new()
+        };
+        lock(&self.waiting).entry(question).or_insert_with_key(begin).push((patron, sender));
+        let stopped = || Failure::Refused {
+            cause: "the peer has stopped".into(),
+            retry_after: Duration::ZERO,
+        };
+        answer.await.unwrap_or_else(|_| Err(stopped().into()))
+    }
+
+    async fn keep_asking(self: Arc<Self>, question: Question) {
+        while let Some(readers) = self.take_readers(&question) {
+            let asked = tokio::spawn(self.clone().ask_for(readers, question.clone()));
+            let _ = tokio::time::timeout(PATIENCE, asked).await;
+        }
+    }
+
+    fn take_readers(&self, question: &Question) -> Option<Vec<Reader>> {
+        let mut waiting = lock(&self.waiting);
+        let readers = std::mem::take(waiting.get_mut(question)?);
+        if readers.is_empty() {
+            waiting.remove(question);
+            return None;
+        }
+        Some(readers)
+    }
+
+    async fn ask_for(self: Arc<Self>, readers: Vec<Reader>, (name, version, access): Question) {
+        // One client's flood must get no other client refused.
+        let first = readers[0].0;
+        let peer = match readers.iter().all(|it| it.0 == first) {
+            true => self.peer.for_patron(first),
+            false => self.peer.clone(),
+        };
+        let answer = match self.while_cut_off(&name, version).await {
+            Some(dataset) => Ok(Some(dataset)),
+            None => self.ask_catalog(peer.on_behalf(access), &name, version).await,
+        };
+        readers.into_iter().for_each(|(_, reader)| drop(reader.send(answer.clone())));
+    }
+
+    async fn ask_catalog(&self, peer: PeerHandle, name: &str, version: Option<u64>) -> Answer {
+        let sent = lock(&self.served).send();
+        let answer = Asker(peer).catalogued(name, version).await;
+        lock(&self.served).note(sent, (name, version), &answer);
+        self.has_served.notify_one();
+        match answer {
+            Err(selvedge_dataset::Error::Fabric(_)) => {
+                self.while_cut_off(name, version).await.map_or(answer, |it| Ok(Some(it)))
+            }
+            answer => answer,
+        }
+    }
+
+    async fn while_cut_off(&self, name: &str, version: Option<u64>) -> Option<Dataset> {
+        let number = version.filter(|_| self.is_cut_off.load(Relaxed))?;
+        let dataset = lock(&self.served).standing(name, number)?;
+        (!self.has_majority().await).then_some(dataset)
+    }
+
+    async fn has_majority(&self) -> bool {
+        self.peer.visit(|host| host.peer().has_majority(host.now().time)).await != Some(false)
+    }
+
+    /// Keeps what has been served up to date, and watches for a cut. It never ends.
+    pub async fn follow(self: Arc<Self>) {
+        self.has_served.notified().await;
+        let watch = async {
+            let mut misses = 0_u32;
+            loop {
+                tokio::time::sleep(LOOK).await;
+                misses = if self.has_majority().await { 0 } else { misses.saturating_add(1) };
+                self.is_cut_off.store(misses >= LOOKS, Relaxed);
+            }
+        };
+        let renew = async {
+            loop {
+                tokio::time::sleep(RENEWAL).await;
+                // A catalog that is away must not hold up the others.
+                tokio::spawn(self.clone().renew());
+            }
+        };
+        tokio::join!(watch, renew);
+    }
+
+    async fn renew(self: Arc<Self>) {
+        let (renewals, me) = (lock(&self.served).renewals(), &*self);
+        let renewed = renewals.into_iter().map(|renewal| async move {
+            let answer = Asker(me.peer.clone()).call(renewal.call()).await;
+            let is_linked = answer.is_ok() || me.has_majority().await;
+            lock(&me.served).renew(renewal, answer, is_linked);
+        });
+        join_all(renewed).await;
+    }
+}
