@@ -54,7 +54,7 @@ class Seen:
 
 def read(hosts: list[Host], records: Path, clients: Path) -> list[Seen]:
     def lines(name: str) -> list[Any]:
-        return [json.loads(line) for line in (records / name).read_text().splitlines()]
+        return [json.loads(line) for line in (records / name).read_text().splitlines() if line]
 
     machines = {}
     for index, host in enumerate(hosts):
@@ -90,7 +90,7 @@ def phases(machines: list[Seen], loss: float | None) -> Iterable[tuple[str, floa
         )
         began = min((it.last("Started", loss) for it in back), default=loss)
         yield "Return", began, [(it.last("Ready", loss), it) for it in back]
-    yield "Read-back, after the load", 0, clients("read_back_s")
+    yield "Load and read-back", 0, clients("read_back_s")
 
 
 def table(head: Iterable[str], rows: Iterable[Iterable[object]]) -> None:

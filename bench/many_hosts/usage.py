@@ -1,5 +1,6 @@
 """What a machine spends during a run, as its own kernel counts it."""
 
+import functools
 import hashlib
 import json
 import socket
@@ -16,7 +17,9 @@ TICKS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 KERNEL_THREAD = 0x0020_0000
 
 
+@functools.cache
 def job_of(process: Path) -> str:
+    """Kept, since a process that is ending has no command line."""
     match (process / "cmdline").read_text().split("\0"):
         case [program, "peer" | "load" as job, *_] if "selvedge" in program:
             return job
