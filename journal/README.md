@@ -4,8 +4,14 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ## Design decisions
 
+### Access
+
+- [Named tokens, quotas and the caller](decisions/access/named-tokens.md)
+- [Limiting and revoking a host](decisions/access/revoking-a-host.md)
+
 ### Disks
 
+- [A site that is cut off serves by name](decisions/disks/a-cut-off-site-serves-by-name.md)
 - [Refills, upkeep and rebuilds on a real disk](decisions/disks/a-real-disk.md)
 - [Unreadable files, deleted files and the reserve](decisions/disks/bad-disks.md)
 - [Checking the stored index, the disk's queue and removal](decisions/disks/checking-the-stored-index.md)
@@ -21,6 +27,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [How data ends](decisions/disks/deletion.md)
 - [Background work gets a disk's spare time](decisions/disks/disk-queue.md)
 - [Cold reads and syncs](decisions/disks/disk-scheduling.md)
+- [Hot reads of datasets](decisions/disks/hot-reads-of-datasets.md)
 - [The index goes on the disk, in sorted runs](decisions/disks/index-on-disk.md)
 - [Large stores](decisions/disks/large-stores.md)
 - [One copy or three](decisions/disks/one-copy-or-three.md)
@@ -32,6 +39,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Network
 
 - [Addresses that change](decisions/network/changing-addresses.md)
+- [Hot chunks stay in the caller's memory](decisions/network/chunks-in-the-caller.md)
 - [Congestion control between sites](decisions/network/congestion-control.md)
 - [Control first, and background work last](decisions/network/control-first.md)
 - [Direct links or trunks](decisions/network/crossing-between-sites.md)
@@ -46,10 +54,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Four ways in which real hosts differed from the tests'](decisions/network/hosts-as-they-are.md)
 - [A role hotter than its holders' machines](decisions/network/hot-roles.md)
 - [Links and the event loop](decisions/network/links.md)
+- [Datagrams within a site and a region](decisions/network/near-datagrams.md)
 - [One HTTP client's flood](decisions/network/one-clients-flood.md)
 - [One delay, and a window at the caller](decisions/network/one-delay-and-a-callers-window.md)
 - [Overload: who refuses, and when](decisions/network/overload.md)
 - [Reaching a peer: a link of its own, or a door into its site](decisions/network/reaching-peers.md)
+- [A site's return, and hosts that are short of CPU](decisions/network/returns-and-slow-hosts.md)
 - [Routing: ranking, hedging and learning of views](decisions/network/routing.md)
 - [Shortages that pass](decisions/network/shortages-that-pass.md)
 - [Hosts that are short of CPU](decisions/network/starved-hosts.md)
@@ -70,6 +80,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Roles
 
+- [A turn writes only the record that it has seen](decisions/roles/a-turn-writes-only-the-record-that-it-has-seen.md)
 - [Compacting a role in parts](decisions/roles/compacting-in-parts.md)
 - [Copying a large, busy role over a thin line](decisions/roles/copying-roles.md)
 - [Roles that flood each other](decisions/roles/cycles-of-full-roles.md)
@@ -150,6 +161,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Requests per core](measurements/requests-per-core.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 
 ## Checks and reviews
 
@@ -660,6 +672,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Views
 
 - [A copy on another port ended its running original](bugs/views/a-copy-on-another-port-ended-its-original.md)
+- [A crashed site was outwaited](bugs/views/a-crashed-site-was-outwaited.md)
 - [A dead proposer plans nothing](bugs/views/a-dead-proposer-plans-nothing.md)
 - [A leaver left before its view was stored](bugs/views/a-leaver-left-before-its-view-was-stored.md)
 - [A minority went on acting](bugs/views/a-minority-went-on-acting.md)

@@ -55,7 +55,8 @@ def main() -> int:
             if args.index:
                 gather.send(args.records, first.address, args.patience)
             else:
-                gather.receive(args.records, first.address, len(others), args.patience)
+                senders = {host.address for host in others}
+                gather.receive(args.records, first.address, senders, args.patience)
         case "summary":
             summary.show(plan.read(args.fabric), args.records, args.clients, args.loss)
         case "run":

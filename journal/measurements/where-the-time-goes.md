@@ -6,3 +6,77 @@
    One machine shows neither how those meet a rented machine's tunnel, nor how long it takes to set delays between regions. Sixteen machines of one core, in eight regions, answer that.
 2. **Where does the time go at full size?** No build since `03757745` has run 4,000 peers on 1,000 machines of one core. 32 cores hold a tenth of the job, and have no tunnel, no stolen time and no role with 2,500 calls a second.
    Smaller clusters have twice passed where the full size failed, so only the full size says what to speed up first.
+
+The rig worked at the first try. No more than 500 machines could be had, so the full size ran on **500 machines of two cores,** with eight peers and one client each. That is four peers a core, as in the target.
+
+## The first table
+
+The build is `ff2a3aa4` with [near datagrams and returns](../decisions/network/near-datagrams.md) as they stood just before `d8ea34e9`. It has no cache in clients. The second run is the first with `role_skew = 0`, to see what remains once hot roles are mended. Both are single runs, on the same machines.
+
+| 4,000 peers, 150,000 requests a second, 60 s | The limit | The main job | With no hot role |
+|---|---|---|---|
+| Until the last answer, s | 60.1 | 70.1 | 63.6 |
+| Of each machine's 60 s, busy or stolen | 21 | 42 | 38 |
+| Failed, of 8.86 million, the stranded apart | 0 | **156,430** (1.8%) | 15,647 (0.18%) |
+| Lost writes; wrong answers | 0; 0 | 0; 0 | 0; 0 |
+| Chunk read: median; p99, ms | 2; 120 | 19; 2,149 | 15; 779 |
+| Chunk write | 50; 120 | 90; 2,419 | 84; 880 |
+| Role read | 70; 120 | 106; over 1% failed | 88; 771 |
+| Role write | 80; 125 | 116; over 1% failed | 102; 835 |
+| The worst second's p99, s | 0.6 | Over 1% failed | 7.5, as the site returns |
+| Longest without an owner; one view, s | 0.6; 0.3 | 25; **38, a broken promise** | 2.9; 1.6 |
+| Running peers marked down | 0 | 13 | 3 |
+| **Phases: seconds until half of the machines; 90%; the last** | | | |
+| Founding | 0.5 | 11.8; 12.6; 18.3 | 10.6; 11.4; 14.7 |
+| Preload, 11 GB in three copies | 1.1 | 7.6; 9.4; 18.3 | 7.2; 9.1; 19.5 |
+| The load's last answer | 60.1 | 69.2; 69.9; 70.1 | 60.1; 60.2; 63.6 |
+| The first view after the loss | 0.4 | 0.7; 0.8; 5.1 | 0.5; 0.6; 1.4 |
+| Return, until a machine's peers are all ready | 1 | 32; 40; not in the run | 30; 34; 39 |
+| Read-back, from second 75 | 0.3 | 1.5; 2.6; 7.2 | 1.4; 2.3; 10.7 |
+| **The load up to the 90%, in percent of a machine** | | | |
+| Computing: peers and client | | 17 | 15 |
+| Sending: their system calls, the tunnel, and kernel threads | | 40 | 35 |
+| Disk: its threads, and waiting for it | | 2 | 2 |
+| Waiting for the core, which the host had taken | | 13 | 13 |
+| Idle, waiting for requests and answers | | 30 | 36 |
+| **Why the last were last** | | Two roles; then as on the right | Stolen time; the site's return |
+
+The shares add up to a little over 100, since a thread's time and the machine's are counted apart. During the founding machines were 79% idle, and during the preload 23 to 26%.
+
+### How the limit was counted
+
+- **A machine's time.** A least-squares fit over 10,398 periods of 5 s, on machines that were neither full nor robbed of over an eighth, gives 104 µs a packet, 9.9 ms a megabyte, and 0.24 of a core whatever the load. That is everything: our programs, the kernel and the tunnel. The tunnel, kernel threads and stolen time alone are 69 µs, 3.1 ms and 0.21.
+- **The least traffic,** with no cache in clients. A chunk read is a request and one body, a chunk write three of each, a role read four packets and a role write six. That is 3.4 packets and 43 kB a request, which each count at two machines. With 300 requests a second it takes 0.71 of a machine's two cores, or 21 s of 60.
+  The runs passed 20 and 15 packets a request, in and out, for a least 6.7, and 125 kB for 86.
+- **Latencies** are the round trips that a quorum needs among these regions. The phases' limits are a few such round trips, and for the preload its 66 GB at 9.9 ms a megabyte and 3 million packets' ends, over 1,000 cores, plus the fixed share.
+
+So the mean machine is already within twice its limit. **The job fails in its tail.**
+
+### Why the last were last
+
+1. **More work: two roles.** They had 104,785 of the 117,851 failed role requests. Four peers got 310,000 to 466,000 frames each, where the median was 11,800, and their machines passed 15,000 to 22,000 packets a second with 1 to 3% of a core idle. Gatherers were in use, and the hottest owner still got 6,000 to 7,000 frames a second.
+   94 to 99% of those frames came over links, not as datagrams: overloaded callers leave the cheap way. Those peers then lost their majority proofs, and their roles moved.
+2. **Slower machines.** A client's own machine decides how its requests go. This is the second run, without site 0:
+
+   | Machines, by idle time | Idle; stolen, in percent of one core | Chunk read: median; p99, ms | Failed chunk reads |
+   |---|---|---|---|
+   | The 12 fullest | 14; 65 to 90 | 90 to 127; about 2,900 | 3,755 |
+   | The next 35 | 19 to 26; 83 to 106 | 40 to 72; 550 | 982 |
+   | The next 69 | 45; 55 | 22; 341 | 0 |
+   | The next 117 | 67; 23 | 13; 224 | 760, all on one machine |
+   | The idler half | 86 to 102; 4 to 11 | 8; 175 | 0 |
+
+   Their processors were only 6% slower at a fixed job, but their hosts took up to 1.15 of their two cores. The 47 most robbed shed a third of their cache reads and a quarter of their bytes, and no roles or trunks, so they passed 95% of the packets of the least robbed half. Nearly every failure was the caller's own refusal, "the fabric or the line to it is overloaded".
+3. **A fault: the site's return, not its loss.** The loss hardly shows in the p99 of any second. The return raises it to between 2.7 and 7.5 s for six seconds. Site 0's own clients had 44% of the slowest 2% of chunk reads. Its peers were ready 16 s after their start at the soonest, and 23 s in the median. Its machines passed half as many packets again as the others.
+4. **Cold caches.** The p99 of the first three seconds is 1.3 to 4 s, and it is still falling at the end, at 0.3 s. Site caches missed 41% of their reads, so a chunk often crosses twice.
+
+### What follows
+
+Machines were neither mostly busy nor mostly waiting for each other, so the first remedy is to spread the tail's work: bound a hot role's packets, have robbed machines shed cache homes and trunks, and make a return cheap. The second is to give every machine less to send, which is over twice what it computes.
+
+## Method
+
+`bench/many_hosts`, seed 1, a release build without link-time optimisation, and a fifth of the requests through HTTP. Packets had up to 60,000 bytes, and none was dropped on purpose. The sites lay in eight regions, 10 to 120 ms apart, and those of one region about 2 ms.
+Traffic crossed tunnels that use the machines' own cores, and processors differ between machines. The peers' folders lay on the root disk, and site 0's on a file system in a file.
+
+`gather` lost the records of 59 and 174 machines, since one broken connection cancelled all that waited, so they were fetched from each machine instead. Senders now try again.
