@@ -13,6 +13,7 @@ import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import pytest
 import urllib3
@@ -167,6 +168,21 @@ def test_roles_are_listed_suspended_and_deleted(fabric: Fabric) -> None:
     assert client.call("list/x", "read").value["length"] == 1
     client.delete_role("list/x")
     assert "list/x" not in [row["role"] for row in client.roles()]
+
+
+def test_only_an_admin_sees_inside_a_role_and_captures_it(fabric: Fabric, tmp_path: Path) -> None:
+    admin = tomllib.loads((fabric.folder / "fabric/admin.toml").read_text())["token"]
+    client, writer = (Client([fabric.url(0)], it, patience=0) for it in (admin, fabric.token))
+    writer.call("list/seen", "append", {"value": "tea"})
+    assert client.show_role("list/seen")["maps"]["v"]["first"] == [{"key": 0, "value": "tea"}]
+    (tmp_path / "capture").write_bytes(client.capture_role("list/seen"))
+    replayed = subprocess.check_output([PROGRAM, "replay", tmp_path / "capture"], text=True)
+    assert "2 turns ran again" in replayed
+    assert b"tea" not in client.capture_role("list/seen", failures_only=True)
+    client.forget_failures("list/seen")
+    for look in writer.show_role, writer.capture_role, writer.forget_failures:
+        with pytest.raises(RequestError, match="admin token"):
+            look("list/seen")
 
 
 def test_a_file_is_kept_by_its_pins_until_it_is_taken_down(fabric: Fabric) -> None:

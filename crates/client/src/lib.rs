@@ -28,8 +28,9 @@ pub use selvedge_types::token::Grant;
 
 use anyhow::{Result, bail, ensure};
 use event_loop::{Connecting, State};
+pub use selvedge_capture::Capture;
 use selvedge_links::{Handle, Limits};
-use selvedge_role::{Call, CallError, listing};
+use selvedge_role::{Call, CallError, Json, listing};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, RoleError, Topic};
 use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId, SmolStr};
@@ -227,6 +228,25 @@ impl Client {
     /// Suspends, resumes or deletes a role. It needs the admin token.
     pub async fn control(&self, role: RoleId, control: Control) -> Result<(), CallError> {
         Call::decode_outcome(self.execute(control.operation(role)).await)
+    }
+
+    /// A role's value, and the first `limit` of its maps' entries, timers, calls and effects, as
+    /// JSON. It needs the admin token.
+    pub async fn show(&self, role: RoleId, limit: u32) -> Result<Json, CallError> {
+        let (method, args) = (Control::Show.method().into(), format!(r#"{{"limit":{limit}}}"#));
+        let query = Operation::Query(Invocation { role, method, args: args.into() });
+        Call::decode_outcome(self.execute(query).await)
+    }
+
+    /// A role's kept failures, and its state and recent turns unless that has over `most_bytes`.
+    /// It needs the admin token, and any one of the role's holders.
+    pub async fn capture(&self, role: RoleId, most_bytes: u64) -> Result<Capture, Failure> {
+        let view = match self.view() {
+            Some(view) => view,
+            None => self.current_view().await?,
+        };
+        let holders = selvedge_capture::holders_of(&view, &role);
+        selvedge_capture::fetch(role, &holders, most_bytes, |it| self.execute(it)).await
     }
 
     /// The roles that have state, in order of address. It asks every peer that is up, and is

@@ -23,6 +23,7 @@ mod volumes;
 mod watchdog;
 
 pub use boot_record::erase_boot_record;
+pub use build::build;
 pub use folder::{Replaced, fabric_of_folder, found_folder};
 pub use host::{Host, PeerHandle, Removed, Running, Settings, StartsOver, check_size, start};
 pub use memory::available_memory;

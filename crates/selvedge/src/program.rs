@@ -123,8 +123,9 @@ impl Default for Program {
 }
 
 /// The engine discards whatever the role had changed, so no broken state is seen afterwards.
-fn catch_panic(_: &RoleId, _method: &str, role_code: &mut dyn FnMut()) -> Result<(), String> {
-    catch_unwind(AssertUnwindSafe(role_code)).map_err(|panic| {
+fn catch_panic(role: &RoleId, _method: &str, role_code: &mut dyn FnMut()) -> Result<(), String> {
+    let ended = selvedge_sim::with_role_log(role, || catch_unwind(AssertUnwindSafe(role_code)));
+    ended.map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("it panicked").to_owned()
     })

@@ -36,7 +36,7 @@ pub use selvedge_scenario::{Excuse, Report, Scenario, Violation};
 pub use settings::{HostSettings, Settings};
 pub use simulator::Simulator;
 pub use sweep::{Failure, MARKS, Sweep, catch, draw, shrink, sweep};
-pub use trace::{Detail, Filter, Header, build, timeline};
+pub use trace::{Detail, Filter, Header, build, timeline, with_role_log};
 #[doc(hidden)]
 pub use users::{Script, Stage, Task};
 pub use users::{User, Verdict, Workload};

@@ -40,6 +40,14 @@ def chunk(response: BaseHTTPResponse, name: str) -> bytes:
     return response.data
 
 
+def capture(response: BaseHTTPResponse) -> bytes:
+    """A role's capture. Its first line is followed by the hash of the rest."""
+    title, _, rest = response.data.partition(b"\n")
+    if not title.startswith(b"selvedge-capture ") or blake3(rest[32:]).digest() != rest[:32]:
+        raise _foreign(response)
+    return response.data
+
+
 def fields(response: BaseHTTPResponse, *keys: str, **echoed: object) -> dict[str, Any]:
     """A JSON object that has `keys`, and that repeats the `echoed` values of its request."""
     answer = _json(response)

@@ -143,6 +143,20 @@ class Client:
         """Ends a suspension, and brings back methods that were set aside."""
         self.call(role, "$resume")
 
+    def show_role(self, role: str, limit: int = 20) -> dict[str, Any]:
+        """A role's value, kept failures, and the first of all else that it has. For admins."""
+        path = f"/v1/roles/{_role_path(role)}?limit={int(limit)}"
+        return self._ask("GET", path, "value", "failures", role=role)
+
+    def capture_role(self, role: str, *, failures_only: bool = False) -> bytes:
+        """A file for the command `replay`, with a role's failures and recent turns. For admins."""
+        path = f"/v1/captures/{_role_path(role)}?failures_only={json.dumps(bool(failures_only))}"
+        return self._transport.request("GET", path, answers.capture)
+
+    def forget_failures(self, role: str) -> None:
+        """Drops the failed turns that a role keeps. It needs the admin token."""
+        self.call(role, "$forget")
+
     def put_file(self, file: IO[bytes], *, pin: int | None = None) -> str:
         """Stores the rest of a seekable file, of any size, and gives its name.
 

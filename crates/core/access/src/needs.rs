@@ -58,6 +58,9 @@ pub enum Need<'a> {
 }
 
 impl<'a> Need<'a> {
+    /// Seeing a role's state and turns, which have its users' data.
+    pub const INSIDES: Need<'a> = Need::Level(Access::Admin, "look inside roles");
+
     /// What `kind` needs.
     pub fn of(kind: &'a RequestKind, view: Option<&'a View>) -> Need<'a> {
         const PEER: Need = Need::Level(Access::Peer, "speak for a peer or a role");
@@ -84,6 +87,7 @@ impl<'a> Need<'a> {
             RequestKind::Progress { role, .. } | RequestKind::Witness(role) => {
                 Need::for_role(Right::Read, role)
             }
+            RequestKind::Inspect(Topic::History(_)) => Need::INSIDES,
             RequestKind::Inspect(Topic::Directive(_)) => {
                 Need::Level(Access::Admin, "give an operator's orders")
             }

@@ -2,11 +2,12 @@
 
 use crate::data_plane::DataPlane;
 use core::ops::Bound;
+use selvedge_capture::Page;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::Lifecycle;
 use selvedge_role::listing::{Copies, Copy, Listed, is_gone};
-use selvedge_types::operation::Topic;
-use selvedge_types::{RoleId, TrustLevel};
+use selvedge_types::operation::{HistoryCursor, Topic};
+use selvedge_types::{Pos, RoleId, SmolStr, TrustLevel};
 
 /// A list does without a holder that is down, so the slot's others must be known to have kept what they had.
 pub fn may_answer(store: &LocalStore) -> bool {
@@ -56,4 +57,20 @@ pub fn copies<'a>(
     };
     let copies = roles.take(Topic::MAX_ROLES).filter_map(copy).collect();
     Copies { copies, omits_deleted: store.replicas.shelved() > 0 }
+}
+
+/// What `cursor` asks of a role's history.
+pub fn history(
+    DataPlane { store, owners, .. }: &DataPlane,
+    build: SmolStr,
+    cursor: &HistoryCursor,
+) -> Page {
+    let found = store.replicas.history(&store.view, cursor);
+    let withheld = found.as_ref().err().cloned();
+    let (part, closed) = found.unwrap_or_default();
+    let committed =
+        owners.acting(&cursor.role).map(|(generation, index)| Pos { generation, index });
+    let (tuning, last) = (owners.registry().tuning(), store.replicas.last_of(&cursor.role));
+    let state_bytes = store.replicas.get(&cursor.role).map_or(0, |it| it.log.state_bytes());
+    Page { build, tuning, last, state_bytes, committed, withheld, closed, part }
 }

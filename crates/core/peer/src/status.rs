@@ -341,6 +341,13 @@ impl PeerState {
                 };
                 serde_json::to_vec(&crate::listing::copies(plane, roles.iter()))
             }
+            Topic::History(cursor) => {
+                let Some(plane) = self.data_plane.as_ref().filter(|it| it.store.me().is_some())
+                else {
+                    return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+                };
+                Ok(crate::listing::history(plane, self.build.clone(), cursor).encode())
+            }
             Topic::Space => {
                 serde_json::to_vec(&self.data_plane.as_ref().and_then(|it| it.store.holdings()))
             }

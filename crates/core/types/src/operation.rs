@@ -39,6 +39,40 @@ pub struct Runaway {
     pub method: SmolStr,
     /// What it did, and where.
     pub cause: String,
+    /// What the method was given.
+    #[serde(default)]
+    pub input: NotedInput,
+}
+
+/// A turn's input as its owner has noted it, or nothing if that was too large.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct NotedInput(pub Vec<u8>);
+
+impl NotedInput {
+    /// It must fit in the environment of the peer's next process.
+    pub const MOST_BYTES: usize = 24 << 10;
+}
+
+impl core::fmt::Display for NotedInput {
+    fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+/// As hexadecimal digits, which JSON takes without allocating.
+impl Serialize for NotedInput {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for NotedInput {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let digits = String::deserialize(deserializer)?;
+        let byte = |pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok();
+        let bytes: Option<_> = digits.as_bytes().chunks(2).map(byte).collect();
+        Ok(NotedInput(bytes.unwrap_or_default()))
+    }
 }
 
 impl Runaway {
@@ -252,6 +286,21 @@ pub enum Topic {
     Stamp,
     /// How far this order has come, which the question also gives. Only an admin may ask.
     Directive(alloc::boxed::Box<crate::directive::Directive>),
+    /// A page of a role's recent turns and state. It is not JSON, and only an admin may ask.
+    History(alloc::boxed::Box<HistoryCursor>),
+}
+
+/// How far a reader of a role's history has come.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HistoryCursor {
+    /// The role.
+    pub role: RoleId,
+    /// The end of an earlier stretch of turns, or else the one that leads up to the present.
+    pub closed: Option<crate::Pos>,
+    /// It has the turns up to this index.
+    pub known_to: u64,
+    /// It has the state up to this key.
+    pub after_key: Bytes,
 }
 
 impl Topic {

@@ -83,7 +83,7 @@ pub async fn stored_roles(gateway: &Gateway, head: &Parts) -> Answer {
     Ok(reply::json(&json!({ "roles": roles })))
 }
 
-fn query<T: DeserializeOwned>(head: &Parts) -> Result<T, Error> {
+pub(super) fn query<T: DeserializeOwned>(head: &Parts) -> Result<T, Error> {
     serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)
 }
 

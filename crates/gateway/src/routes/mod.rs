@@ -9,6 +9,7 @@ mod fabric;
 mod files;
 mod given;
 mod health;
+mod insides;
 mod keys;
 mod listing;
 mod losses;
@@ -195,10 +196,19 @@ async fn route(
             gateway.begin_transfer(on)?;
             roles::call(gateway, granted, given, head, role, method, body).await
         }
+        ["v1", "roles", kind, name] if head.method.is_safe() => {
+            is("role_show", "GET", Need::INSIDES)?;
+            Box::pin(insides::show(gateway, head, parse_role(kind, name)?)).await
+        }
+        ["v1", "captures", kind, name] => {
+            is("role_capture", "GET", Need::INSIDES)?;
+            gateway.begin_transfer(on)?;
+            Box::pin(insides::capture(gateway, head, parse_role(kind, name)?)).await
+        }
         ["v1", "roles", kind, name] => {
             let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
             let right = roles::right_for(gateway, &granted, &role, method);
-            is("role_call", "DELETE", Need::to_call(right, &role, method))?;
+            is("role_call", "GET, DELETE", Need::to_call(right, &role, method))?;
             gateway.begin_transfer(on)?;
             roles::call(gateway, granted, given, head, role, method, body).await
         }

@@ -125,6 +125,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let watched = settings.method_limit.map(|limit| watchdog::start(&settings, limit));
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     let registry = watched.unwrap_or(Ok(settings.registry))?.with_stopwatch(|| START.elapsed());
+    let registry = registry.with_build(crate::build::build());
     let Settings { credentials, site, advertise: address, weight, .. } = settings;
     let (fabric, name, kinds) = (credentials.fabric, credentials.name.clone(), registry.kinds());
     ensure!(

@@ -22,7 +22,7 @@ use meter::Meter;
 use restart::Restart;
 use selvedge_peer::Peer;
 use selvedge_role::{Guard, Registry};
-use selvedge_types::operation::Runaway;
+use selvedge_types::operation::{NotedInput, Runaway};
 use selvedge_types::{RoleId, SmolStr};
 use selvedge_view::View;
 use std::fmt::Write;
@@ -47,6 +47,8 @@ struct Watched {
     /// How many rounds the event loop has made.
     rounds: u64,
     running: Option<(RoleId, SmolStr)>,
+    /// What the event loop has last given to role code. It never grows.
+    input: Vec<u8>,
     view: Option<Arc<View>>,
     /// The id of the last report that the peer knows of, and them all for the next process.
     known: (Option<u64>, String),
@@ -65,6 +67,7 @@ static WATCHED: Mutex<Watched> = Mutex::new(Watched {
     runs: 0,
     rounds: 0,
     running: None,
+    input: Vec::new(),
     view: None,
     known: (None, String::new()),
     sleeper: None,
@@ -85,6 +88,7 @@ pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
             peer: settings.credentials.name.clone(),
             cause: String::with_capacity(CAUSE_BYTES),
             copy: String::with_capacity(CAUSE_BYTES),
+            input: Vec::with_capacity(NotedInput::MOST_BYTES),
             courier: Courier::start(settings.clone())?,
             restart: Restart::prepare()?,
         };
@@ -93,7 +97,17 @@ pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
         )
     };
     crash::catch(spawn().context("can't start the watchdog")?.thread().clone())?;
-    Ok(settings.registry.clone().with_guard(guard).with_sandbox(sandbox::run))
+    let room = Vec::with_capacity(NotedInput::MOST_BYTES);
+    lock(&WATCHED).input = room;
+    Ok(settings.registry.clone().with_guard(guard).with_sandbox(sandbox::run).with_witness(witness))
+}
+
+fn witness(given: &[u8]) {
+    let input = &mut lock(&WATCHED).input;
+    input.clear();
+    if given.len() <= NotedInput::MOST_BYTES {
+        input.extend_from_slice(given);
+    }
 }
 
 /// Starts the process again in place, which closes all its handles. The next one logs the `cause`.
@@ -145,6 +159,8 @@ struct Watchdog {
     /// Room for a report's cause, and for the courier's copy of it.
     cause: String,
     copy: String,
+    /// Room for the courier's copy of the input.
+    input: Vec<u8>,
     courier: Arc<Courier>,
     restart: Restart,
 }
@@ -208,20 +224,33 @@ impl Watchdog {
         };
         self.copy.clone_from(&self.cause);
         let (id, copy) = (selvedge_links::random() | 1, take(&mut self.copy));
-        if let Some((role, method)) = self.report(run, id, copy) {
+        if let Some((role, method, input)) = self.report(run, id, copy) {
             let cause = take(&mut self.cause);
-            self.start_again(Some(&Runaway { id, role, method, cause }));
+            self.start_again(Some(&Runaway { id, role, method, cause, input }));
         }
     }
 
     /// Tells the other holders of the method numbered `run`, and names it, if it is still running.
-    fn report(&self, run: u64, id: u64, cause: String) -> Option<(RoleId, SmolStr)> {
-        let watched = lock(&WATCHED);
+    /// Unless this is a warning, it also gives the method's input.
+    fn report(
+        &mut self,
+        run: u64,
+        id: u64,
+        cause: String,
+    ) -> Option<(RoleId, SmolStr, NotedInput)> {
+        let mut watched = lock(&WATCHED);
         let (role, method) = watched.running.clone().filter(|_| watched.runs == run)?;
-        let (view, named) = (watched.view.clone(), (role.clone(), method.clone()));
+        let [own, input] = match id {
+            0 => Default::default(),
+            _ => {
+                self.input.extend_from_slice(&watched.input);
+                [take(&mut watched.input), take(&mut self.input)].map(NotedInput)
+            }
+        };
+        let (view, named) = (watched.view.clone(), (role.clone(), method.clone(), own));
         drop(watched);
         if let Some(view) = view {
-            self.courier.send(view, Runaway { id, role, method, cause });
+            self.courier.send(view, Runaway { id, role, method, cause, input });
         }
         Some(named)
     }

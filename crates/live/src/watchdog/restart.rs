@@ -58,7 +58,9 @@ pub fn inherited() -> Vec<Runaway> {
 
 /// The lines for [`Restart::run`], from reports that are given oldest first.
 pub fn lines_of<'a>(reports: impl DoubleEndedIterator<Item = &'a Runaway>) -> String {
-    let lines = reports.rev().filter_map(|report| serde_json::to_string(report).ok());
+    // Their inputs would leave no room for each other.
+    let bare = reports.rev().map(|it| Runaway { input: Default::default(), ..it.clone() });
+    let lines = bare.filter_map(|report| serde_json::to_string(&report).ok());
     lines.flat_map(|line| ["\n".into(), line]).collect()
 }
 

@@ -38,7 +38,7 @@ pub fn run(
     program: &Program,
 ) -> Result<ExitCode> {
     let is_query = match selvedge_role::Control::named(&method) {
-        Some(_) => Some(false),
+        Some(control) => Some(control == selvedge_role::Control::Show),
         None => program.registry().is_query(role.kind(), &method),
     };
     fabric.run(async |session| {

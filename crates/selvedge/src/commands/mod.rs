@@ -22,8 +22,10 @@ mod peers;
 mod pin;
 mod put;
 mod read_back;
+mod replay;
 mod report;
 mod restore;
+mod role;
 mod roles;
 mod rotate;
 mod run;
@@ -98,6 +100,8 @@ commands! {
     Status => status,
     Peers => peers,
     Roles => roles,
+    Role => role,
+    Replay => replay,
     Explain => explain,
     Declare => declare,
     Suspend => suspend,

@@ -116,3 +116,33 @@ fn a_stand_in_answers_afresh_in_each_run_and_its_bug_is_found() {
     let found = (0..8).find_map(|seed| run(&wrong, kills, seed).violations.pop());
     assert!(found.unwrap().detail.contains("gave Ok("));
 }
+
+#[stored]
+#[derive(Default)]
+struct Bell {
+    rung: u64,
+}
+
+#[role(kind = "bell")]
+impl Bell {
+    fn on_start(&mut self) {
+        self.rung += 7;
+        tracing::info!(self.rung, "ding");
+    }
+}
+
+#[test]
+fn the_log_of_a_run_has_what_roles_log_and_change() {
+    use selvedge::sim::{Detail, Filter, Options};
+    let scenario = "name = 'x'\nduration = '1s'\nfabric = { peers = 3, sites = 3, roles = 0 }";
+    let about = vec!["bell/1".into()];
+    let (filter, mut text) =
+        (Filter { detail: Detail::Messages, about, ..Filter::default() }, vec![]);
+    let options = Options { log: Some((filter, &mut text)), ..Options::default() };
+    let simulator = Program::new().role::<Bell>().simulator().declare("bell", 2);
+    simulator.run_with(&Scenario::parse(scenario).unwrap(), 1, options).unwrap();
+    let text = String::from_utf8(text).unwrap();
+    assert_eq!(text.matches("INFO ding").count(), 1, "{text}");
+    assert!(text.contains("bell/1 INFO ding self.rung=7"), "{text}");
+    assert!(text.contains(r#"ran bell/1 "on_start" {"value":{"rung":7}}"#), "{text}");
+}

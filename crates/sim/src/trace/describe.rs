@@ -4,11 +4,12 @@ use super::Detail;
 use crate::world::{NodeId, node_at};
 use selvedge_net::{Forward, PathMessage};
 use selvedge_peer::Input;
+use selvedge_role::inspect;
 use selvedge_types::disk::{DiskOp, DiskReply, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::request::{Answer, Request, RequestKind};
-use selvedge_types::{Event, Hash, OpId, SmolStr};
+use selvedge_types::{Bytes, Event, Hash, OpId, RoleId, SmolStr};
 
 const LONGEST_LINE: usize = 900;
 
@@ -169,6 +170,13 @@ pub fn event(event: &Event) -> String {
         Event::Note(severity, text) => format!("{severity:?}: {text}"),
         other => format!("{other:?}"),
     }
+}
+
+/// A turn, with its changes as JSON.
+pub fn turn(role: &RoleId, method: &str, writes: &Bytes) -> String {
+    let own = selvedge_role::decode_writes(writes).filter(|(key, _)| !inspect::is_bookkeeping(key));
+    let changes = inspect::changes(own.map(|(key, new)| (key, new.map(|it| writes.slice_ref(it)))));
+    changes.iter().fold(format!("ran {role} {method:?}"), |line, change| line + " " + change.get())
 }
 
 pub fn disk(DiskRequest { tag, op }: &DiskRequest) -> String {

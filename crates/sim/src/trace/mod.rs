@@ -11,6 +11,7 @@ mod describe;
 mod handoff;
 mod log;
 mod recorder;
+mod role_log;
 mod timeline;
 
 pub(crate) use compare::Comparison;
@@ -19,6 +20,7 @@ pub(crate) use handoff::handoff;
 pub use log::{Detail, Filter};
 pub(crate) use log::{Log, seconds};
 pub(crate) use recorder::Recorder;
+pub use role_log::with_role_log;
 pub use timeline::timeline;
 
 use crate::Error;

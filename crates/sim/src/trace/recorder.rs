@@ -2,6 +2,7 @@
 
 use super::describe::{self, Names};
 use super::log::{Detail, Filter, Line};
+use super::role_log;
 use crate::world::{Nanos, NodeId};
 use selvedge_peer::{Input, Pressure};
 use selvedge_types::disk::{DiskOp, DiskReply};
@@ -61,9 +62,20 @@ impl Recorder {
     pub fn begin(&mut self, names: &Names, at: Nanos, node: NodeId) {
         (self.at, self.node, self.step) = (at, node, Digest(at ^ u64::from(node) << 44));
         self.detail = self.filter.as_ref().and_then(|filter| filter.detail_at(at, names.of(node)));
+        if self.filter.is_some() {
+            role_log::begin(self.detail.is_some());
+        }
+    }
+
+    fn log_roles(&mut self) {
+        if self.detail.is_some() {
+            let line = |text| Line { at: self.at, node: Some(self.node), text, request: None };
+            self.lines.extend(role_log::take().into_iter().map(line));
+        }
     }
 
     fn log(&mut self, needs: Detail, line: impl FnOnce(NodeId) -> describe::Text) {
+        self.log_roles();
         if self.detail >= Some(needs) {
             let describe::Text { text, request } = line(self.node);
             self.lines.push(Line { at: self.at, node: Some(self.node), text, request });
@@ -111,7 +123,7 @@ impl Recorder {
                     let (digest, handler) = (self.step.0, format!("{role} {method:?}"));
                     steps.push(Step { at: self.at, node: self.node, digest, handler });
                 }
-                return self.log(Detail::Everything, |_| format!("ran {role} {method:?}").into());
+                return self.log(Detail::Messages, |_| describe::turn(role, method, writes).into());
             }
             Event::FencedPut { hash, .. } => self.step.bytes(&hash.0),
             Event::Mark(name) => self.step.bytes(name.as_bytes()),
@@ -164,6 +176,7 @@ impl Recorder {
     }
 
     fn log_outputs(&mut self, names: &Names, out: &Outputs) {
+        self.log_roles();
         for send in out.frames() {
             self.log(describe::detail_of_frame(&send.frame), |me| describe::send(names, me, send));
         }

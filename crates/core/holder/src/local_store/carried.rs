@@ -6,6 +6,7 @@ use super::entry::Entry;
 use super::replicas::Replicas;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, vec::Vec};
+use selvedge_capture::Histories;
 use selvedge_role::bodies::{chunk_in, chunks_in, may_bring_chunk, may_have_chunk};
 use selvedge_types::file::Lent;
 use selvedge_types::{Bytes, Cx, Duration, Hash, PinId, RoleId, Time};
@@ -112,6 +113,13 @@ impl Replicas {
         lent.intersection(&self.carried.lent).any(|(lent, _)| lent == hash)
     }
 
+    /// Whether the role has had a chunk that is taken down, since the last checkpoint began.
+    pub(super) fn has_had_taken_down(&self, view: &View, role: &RoleId) -> bool {
+        let Carried { chunks, unchecked, doomed, .. } = &self.carried;
+        let mut hashes = doomed.iter().chain(unchecked.iter().filter(|hash| is_down(view, hash)));
+        view.takedowns() > 0 && hashes.any(|hash| chunks[hash].contains(role))
+    }
+
     fn is_in_use(&self, hash: &Hash, role: &RoleId) -> bool {
         self.get(role).is_some_and(|it| chunks_in(&it.log.state()).any(|found| found == *hash))
     }
@@ -120,7 +128,10 @@ impl Replicas {
     pub fn heed_takedowns(&mut self, cx: &mut Cx, view: &View) {
         let Carried { chunks, unchecked, doomed, takedowns, .. } = &mut self.carried;
         doomed.extend(unchecked.drain(..).filter(|hash| is_down(view, hash)));
+        self.histories.set_time(cx.now);
         if *takedowns < view.takedowns() {
+            // Recent turns may have the bytes in any form, as in an argument.
+            self.histories = Histories::new(self.tuning.total_memory_bytes);
             let known = core::mem::replace(takedowns, view.takedowns());
             doomed.extend(view.takedowns_after(known).filter(|hash| chunks.contains_key(hash)));
         }

@@ -5,6 +5,7 @@
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
 use super::{LocalStore, Replica};
+use selvedge_role::incident::Class;
 use selvedge_store::IndexBudget;
 use selvedge_types::{MAX_CHUNK_BYTES, RoleId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ const HELD_PART: u64 = 4;
 const MUCH_HELD_BYTES: u64 = 4 << 20;
 /// A role is large once it has more than this part of the budget.
 const LARGE_PART: u64 = 1024;
+/// Failed turns may take these parts of the budget and of the peer's size, and at most so much.
+const INCIDENTS_PARTS: (u64, u64) = (16, 256);
+const MOST_INCIDENT_BYTES: u64 = 64 << 20;
 /// Copies that come with a slot may take this many budgets, which is four fifths of the memory.
 const COPIED_BUDGETS: u64 = 2;
 
@@ -45,6 +49,7 @@ pub struct Totals {
     /// The size of their states, and of what their async calls hold in those.
     pub state_bytes: u64,
     pub held_bytes: u64,
+    pub incident_bytes: u64,
 }
 
 impl Totals {
@@ -54,6 +59,7 @@ impl Totals {
             deleted_memory: if replica.is_deleted { replica.memory() } else { 0 },
             state_bytes: replica.log.state_bytes(),
             held_bytes: replica.log.held_bytes(),
+            incident_bytes: replica.log.incident_bytes(),
         }
     }
 
@@ -62,6 +68,7 @@ impl Totals {
         self.deleted_memory = self.deleted_memory + new.deleted_memory - old.deleted_memory;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.held_bytes = self.held_bytes + new.held_bytes - old.held_bytes;
+        self.incident_bytes = self.incident_bytes + new.incident_bytes - old.incident_bytes;
     }
 }
 
@@ -142,6 +149,14 @@ impl LocalStore {
     pub fn do_calls_crowd(&self, role: &RoleId) -> bool {
         self.replicas.totals.held_bytes > self.role_budget() / (2 * HELD_PART)
             || self.replicas.get(role).is_some_and(|it| it.log.held_bytes() > MUCH_HELD_BYTES)
+    }
+
+    /// How many more bytes failed turns may take. Mere rejections leave half to worse ones.
+    pub fn room_for_incidents(&self, class: Class) -> u64 {
+        let on_disk = self.tuning.size.unwrap_or(u64::MAX) / INCIDENTS_PARTS.1;
+        let most = MOST_INCIDENT_BYTES.min(self.role_budget() / INCIDENTS_PARTS.0).min(on_disk);
+        let most = if class == Class::Rejected { most / 2 } else { most };
+        most.saturating_sub(self.replicas.totals.incident_bytes)
     }
 
     /// What other owners go by, when their roles read chunks.

@@ -15,6 +15,7 @@ mod entry;
 mod fences;
 mod gated;
 mod gauge;
+mod history;
 mod log;
 mod losers;
 mod memory;

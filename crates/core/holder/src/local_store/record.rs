@@ -49,12 +49,7 @@ impl Record {
     }
 
     pub(crate) fn borrowed_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let mut rest = &self.writes[..];
-        core::iter::from_fn(move || {
-            let (write, after) = postcard::take_from_bytes(rest).ok()?;
-            rest = after;
-            Some(write)
-        })
+        selvedge_role::decode_writes(&self.writes)
     }
 
     /// Roughly the memory that it takes in a log.

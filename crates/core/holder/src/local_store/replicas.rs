@@ -18,6 +18,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use alloc::{borrow::Cow, boxed::Box};
 use core::ops::Bound;
+use selvedge_capture::Histories;
 use selvedge_role::State;
 use selvedge_store::{Extent, Journal, Lsn};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
@@ -84,6 +85,7 @@ pub struct Replicas {
     pub(super) caught_up_chunks: Extent,
     pub(super) takedowns: Heeded,
     pub(super) carried: Carried,
+    pub(super) histories: Histories,
     pub(super) copying: Option<Copying>,
     pub(super) totals: Totals,
     /// The size of every slot's fences, and whose turn it is to give some up.
@@ -119,6 +121,7 @@ impl Replicas {
             caught_up_chunks: Extent::default(),
             takedowns: Heeded::default(),
             carried: Carried::default(),
+            histories: Histories::new(tuning.total_memory_bytes),
             copying: None,
             totals: Totals::default(),
             fence_bytes: 0,
@@ -257,6 +260,7 @@ impl Replicas {
             contents.roles.remove(role);
         }
         self.names.remove(role);
+        self.histories.forget(role);
         self.working.remove(role);
         self.deleted.remove(role);
         self.totals.replace(Totals::of(&replica), Totals::default());
@@ -322,6 +326,19 @@ impl Replicas {
         let from = log.last();
         let Some((joint, known)) = log.join(after, &records) else { return false };
         records.drain(..known);
+        self.end_history(role, joint, &records);
+        self.extend(role, (from, joint), records, keep_after);
+        true
+    }
+
+    /// Takes a log that ends at `from` back to `joint`, and adds `records`.
+    pub(super) fn extend(
+        &mut self,
+        role: &RoleId,
+        (from, joint): (Pos, Pos),
+        records: Vec<Record>,
+        keep_after: u64,
+    ) {
         let mut rewind = None;
         if joint != from {
             self.edit(role, Lsn::default(), |log| rewind = Some(log.rewind(joint)));
@@ -339,7 +356,6 @@ impl Replicas {
             }
             assert!(log.last() > from, "a patch took the log of {role} back from {from:?}");
         });
-        true
     }
 
     /// Sets [`Replica::unloaded_in`].
@@ -378,6 +394,8 @@ impl Replicas {
         // No log gets this long, and a garbled index must leave room for the records that follow.
         let is_newer = pos > self.last_of(role) && pos.index < u64::MAX / 2;
         if is_newer {
+            // The role may have been deleted in the turns that the snapshot skips.
+            self.histories.forget(role);
             let lsn = self.write_snapshot(role, pos, &state);
             self.edit(role, lsn, |log| *log = Log::from_snapshot(pos, state));
         }

@@ -5,6 +5,7 @@ mod audits;
 mod batches;
 mod blocked;
 mod discards;
+mod failures;
 mod gate;
 mod intake;
 mod outbox;
@@ -18,7 +19,8 @@ mod turns;
 use activation::Activation;
 use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::{string::String, vec::Vec};
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
 use intake::Intake;
 use outbox::Target;
 use refusals::Refusals;
@@ -29,6 +31,7 @@ use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, RoleMemory};
 use selvedge_holder::replication::{Exports, Pulls};
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
+use selvedge_role::incident::Keeper;
 use selvedge_role::{Control, Registry};
 use selvedge_store::Lsn;
 use selvedge_types::operation::{Failure, RefusedEffect, RoleError};
@@ -96,6 +99,7 @@ struct Shared {
     pace: pace::Pace,
     turned_away: discards::TurnedAway,
     blocked: blocked::Blocked,
+    keeper: Keeper,
 }
 
 /// The roles that this peer owns and has activated.
@@ -132,6 +136,7 @@ impl Owners {
             pace,
             turned_away,
             blocked,
+            keeper: Keeper::default(),
         };
         let (active, unborn, timers, wakeups, refusals) = Default::default();
         Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }
@@ -229,9 +234,7 @@ impl Owners {
                 } else if work.id.is_none() && !self.shared.pace.has_time() {
                     return caller.refuse(cx, epoch, Refusal::Busy { retry_after_ms: 50 });
                 } else if work.id.is_none() {
-                    return self
-                        .shared
-                        .timed(|| turns::query_unused(cx, store, registry, caller, &work));
+                    return turns::query_unused(cx, store, &mut self.shared, caller, &work);
                 } else if !batches::begins_cramped(&work)
                     && let Some(refusal) = turns::refuse_to_create(store, registry, &work)
                 {
@@ -319,12 +322,16 @@ impl Owners {
 
     /// An effect has failed, and is sent again.
     pub fn on_failure(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, op: OpId, failure: &Failure) {
-        if let Some((role, generation, target @ Target::Role(_))) = self.shared.effects.get(&op)
+        self.note_failure(op, &failure.to_string());
+        self.on_effect(cx, ocx, op, None);
+    }
+
+    fn note_failure(&mut self, op: OpId, cause: &str) {
+        if let Some((role, generation, target)) = self.shared.effects.get(&op)
             && let Some(it) = self.active.get_mut(role).filter(|it| it.generation == *generation)
         {
-            it.outbox.note_failure(target, failure);
+            it.outbox.note_failure(target, cause);
         }
-        self.on_effect(cx, ocx, op, None);
     }
 
     /// The first few receivers that have not taken the role's next message, and why.
@@ -367,6 +374,9 @@ impl Owners {
             let sent = outbox::lift(ocx.store, role, resource).generation(*generation);
             let (key, cause) = ((role.clone(), resource.clone()), answer.as_ref().err());
             self.refusals.note(cx.now, key, (*generation, sent), cause.map(String::as_str));
+        }
+        if let Err(cause) = &answer {
+            self.note_failure(op, cause);
         }
         self.on_effect(cx, ocx, op, answer.ok().map(Ok));
     }

@@ -6,18 +6,12 @@
 use super::activation::Activation;
 use super::{OwnerCx, Shared, batches};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::{
-    borrow::Cow,
-    boxed::Box,
-    format,
-    string::{String, ToString},
-    vec::Vec,
-};
+use alloc::{borrow::Cow, boxed::Box, format, string::String, vec::Vec};
 use core::ops::ControlFlow;
 use selvedge_dataset::Audit;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::{Effect, Input, Lift, State, mark_cramped};
-use selvedge_types::operation::{Failure, Operation, Order, OutsideEffect, RoleError};
+use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, OpId, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once. As many queues again have those that
@@ -54,7 +48,7 @@ struct Queue {
     after: u64,
     /// How often the first effect has failed.
     failures: u32,
-    /// Why it has last, if it is a message.
+    /// Why it has last.
     cause: Option<Box<str>>,
     /// When the first effect was sent, while it is under way.
     sent: Option<Time>,
@@ -134,9 +128,15 @@ impl Outbox {
         (queue.failures, queue.audit) = (audit.rests().saturating_sub(1), Some(audit));
     }
 
-    pub fn note_failure(&mut self, target: &Target, failure: &Failure) {
+    pub fn note_failure(&mut self, target: &Target, cause: &str) {
         let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
-        queue.cause = Some(format!("{:.200}", failure.to_string()).into());
+        queue.cause = Some(format!("{cause:.200}").into());
+    }
+
+    /// Why the first effect of each queue has last failed, by its number.
+    pub fn errors(&self) -> BTreeMap<u64, String> {
+        let error = |it: &Queue| Some((it.effects.front()?.1, it.cause.as_deref()?.into()));
+        self.queues.values().filter_map(error).collect()
     }
 
     /// The first few receivers that have not taken their next message, and why.
@@ -236,13 +236,18 @@ impl Outbox {
     fn set_apart(&mut self, target: &Target, until: Time) {
         let queue = self.queues.get_mut(target).expect("a turn drops no queue");
         let failed = queue.effects.pop_front().expect("a queue keeps an effect that has failed");
+        let cause = queue.cause.take();
         queue.failures = 0;
         self.committing.insert((0, target.clone()));
         let mut all = (CHUNK_QUEUES..2 * CHUNK_QUEUES).map(Target::Chunks);
         let idle = all.find(|it| !self.queues.contains_key(it));
         self.resting.extend(idle.clone().map(|it| (until, it)));
         let apart = idle.unwrap_or(Target::Chunks(CHUNK_QUEUES + failed.1 % CHUNK_QUEUES));
-        self.queues.entry(apart).or_default().effects.push_back(failed);
+        let queue = self.queues.entry(apart).or_default();
+        if queue.effects.is_empty() {
+            queue.cause = cause;
+        }
+        queue.effects.push_back(failed);
     }
 
     /// Notes that the target's effect is no longer under way.
@@ -440,6 +445,7 @@ impl Activation {
         if (is_put_off || has_failed) && matches!(target, Target::Chunks(_)) {
             // Chunks go in any order, and those behind this one may be what fills the role.
             queue.effects.rotate_left(1);
+            queue.cause.take_if(|_| queue.effects.len() > 1);
         }
         if let Some(why) = turn.as_ref().and_then(|it| it.warning.as_ref().filter(|_| is_put_off)) {
             cx.warn(format!("role {}: {why}", self.role));

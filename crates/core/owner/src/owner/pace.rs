@@ -37,8 +37,8 @@ impl Pace {
 
 impl Shared {
     /// Runs role code, and counts its time.
-    pub(super) fn timed<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (began, result) = (self.registry.stopwatch(), work());
+    pub(super) fn timed<T>(&mut self, work: impl FnOnce(&mut Shared) -> T) -> T {
+        let (began, result) = (self.registry.stopwatch(), work(self));
         self.pace.spent.update(|spent| spent + self.registry.stopwatch().saturating_sub(began));
         result
     }

@@ -8,6 +8,8 @@ use selvedge_access::Account;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, Record, Replica};
 use selvedge_holder::replication::DirectReply;
+use selvedge_role::incident::Fault;
+use selvedge_role::inspect::show;
 use selvedge_role::{
     Control, Env, Error, Growth, Input, Lifecycle, Machine, Registry, Reply, State, Turn,
 };
@@ -50,7 +52,7 @@ impl Work {
 pub fn query_unused(
     cx: &mut Cx,
     store: &LocalStore,
-    registry: &Registry,
+    shared: &mut Shared,
     caller: Caller,
     work: &Work,
 ) {
@@ -67,7 +69,7 @@ pub fn query_unused(
                 Env { role, generation, wall_ms, seed, state_bytes: 0, restored_in, probe, client };
             Response::Reading {
                 generation,
-                result: registry.query(&State::new(), &env, method, args),
+                result: shared.query(wall_ms, &State::new(), &env, method, args),
             }
         }
     };
@@ -152,20 +154,21 @@ impl Activation {
         let Work { invocation: Invocation { mut method, mut args, .. }, id, round_trips } = work;
         let client = store.principal(caller);
         let Some(id) = id else {
-            let now = Some(steady_ms(cx));
+            let now = steady_ms(cx);
             let (state, env) = self.prepare(cx, store, Some(&client));
-            let reply = (
-                self.generation,
-                shared.timed(|| shared.registry.query_at(now, &state, &env, &method, &args)),
-            );
+            let result = match method == Control::Show.method() {
+                true => show(&self.role, &state, &args, &self.outbox.errors()),
+                false => shared.query(now, &state, &env, &method, &args),
+            };
+            let panic = result.as_ref().err().filter(|it| matches!(it, Error::Crashed(_)));
+            let (fault, reply) =
+                (panic.and_then(|it| Fault::of(&method, it)), (self.generation, result));
             let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
-            return self.gate.answer(
-                cx,
-                pos.index,
-                caller,
-                Response::Reading { generation, result },
-            );
+            self.gate.answer(cx, pos.index, caller, Response::Reading { generation, result });
+            return fault
+                .into_iter()
+                .for_each(|it| self.keep_read(cx, ocx, shared, &it, (&client, &args)));
         };
         let batch = batches::unpack(&id, &mut method, &mut args);
         let input = Input::Call { id: &id, method: &method, args: &args };
@@ -319,17 +322,17 @@ impl Activation {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        shared: &Shared,
+        shared: &mut Shared,
         input: Input,
     ) -> Turn {
         self.compute_for(cx, store, shared, None, input)
     }
 
-    fn compute_for(
+    pub fn compute_for(
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        shared: &Shared,
+        shared: &mut Shared,
         client: Option<&Principal>,
         input: Input,
     ) -> Turn {
@@ -343,10 +346,11 @@ impl Activation {
         }
         let machine = Machine { steady_ms: steady_ms(cx), has_memory, process: self.process };
         let (state, env) = self.prepare(cx, store, client);
-        shared.timed(|| shared.registry.turn_on(machine, &state, &env, input))
+        let room = &|class| self.room_for(store, class);
+        shared.timed(|it| it.keeper.turn(&it.registry, machine, (&state, &env), input, room))
     }
 
-    /// Logs a turn's writes. Returns the reply to a call that ends in it.
+    /// Logs the writes of the turn that was computed last. Returns the reply to a call that ends in it.
     pub fn apply(
         &mut self,
         cx: &mut Cx,
@@ -381,8 +385,8 @@ impl Activation {
             }
             self.gate.add_record(cx.now, pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
-            let is_logged = store.replicas.patch(&self.role, last, vec![record], keep_after);
-            assert!(is_logged, "{pos:?} of {} does not follow {last:?}", self.role);
+            let given = shared.keeper.given();
+            store.replicas.log_turn(&store.view, &self.role, record, keep_after, given);
             last = pos;
         }
         for (id, generation, result) in turn.resolved {

@@ -2,6 +2,7 @@
 
 mod batches;
 mod blocked;
+mod captures;
 mod damage_in_turn;
 mod datasets;
 mod disks;
@@ -11,6 +12,8 @@ mod freezes;
 mod full_slots;
 mod healing;
 mod health;
+mod incidents;
+mod inspection;
 mod late_answers;
 mod late_orders;
 mod leftovers;

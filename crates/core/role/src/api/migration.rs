@@ -17,7 +17,7 @@ const WHAT: &str = "the role's value";
 /// Runs a migration on the role's value as plain JSON.
 pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result {
     // A role that has never stored anything is a new one.
-    if cx.store.base.keys().all(|key| &key[..] >= Space::Lifecycle.prefix()) {
+    if cx.store.base.keys().all(|key| &key[..] >= Space::Incidents.prefix()) {
         return Ok(());
     }
     let stored = cx.store.get(Space::Value.prefix()).cloned();

@@ -1,6 +1,7 @@
 //! What a turn adds to a role's state, by how long that stays.
 
 use super::layout::Space;
+use crate::incident::is_of_an_incident;
 use crate::{State, Write};
 use alloc::collections::BTreeMap;
 use selvedge_types::Bytes;
@@ -9,7 +10,7 @@ use selvedge_types::Bytes;
 const ENTRY_BYTES: usize = 64;
 
 /// Bytes added, or removed. The replies that are kept for routers' retries go within minutes, and
-/// are left out.
+/// are left out. So are failed turns, which have a budget of their own.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Growth {
     /// In the role's value and maps.
@@ -33,7 +34,7 @@ impl Growth {
                 growth.kept += added;
             } else if is_in([Space::Keys, Space::KeyOrder]) {
                 growth.keys += added;
-            } else if !is_in([Space::Sessions, Space::Ledger]) {
+            } else if !is_in([Space::Sessions, Space::Ledger]) && !is_of_an_incident(key) {
                 growth.passed_on += added;
             }
         }

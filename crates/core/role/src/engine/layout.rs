@@ -42,6 +42,8 @@ pub(crate) enum Space {
     Limits,
     /// A flow's number: the timer that began it. (0, a timer's name): that number.
     Attempts,
+    /// A number: a turn that has failed. Alone: the list of those.
+    Incidents,
     /// The [`Lifecycle`](crate::Lifecycle). It is next to the ledger, so that it needs no search.
     Lifecycle,
     /// The [`Ledger`].
@@ -49,8 +51,20 @@ pub(crate) enum Space {
 }
 
 impl Space {
+    pub(crate) const ALL: [Space; 17] = {
+        use Space::*;
+        [
+            Sessions, Keys, KeyOrder, Senders, Receivers, Outbox, Waiters, Flows, Timers,
+            TimerNames, Value, Maps, Limits, Attempts, Incidents, Lifecycle, Ledger,
+        ]
+    };
+
+    pub(crate) fn of(key: &[u8]) -> Option<Space> {
+        Space::ALL.into_iter().find(|space| key.starts_with(space.prefix()))
+    }
+
     pub(crate) fn prefix(self) -> &'static [u8] {
-        core::slice::from_ref(&b"abcdefghijklmnyz"[self as usize])
+        core::slice::from_ref(&b"abcdefghijklmnoyz"[self as usize])
     }
 
     pub(crate) fn span(self) -> Span {

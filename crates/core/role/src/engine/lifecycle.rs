@@ -7,6 +7,7 @@ use super::layout::{self, Ledger, Space};
 use super::overlay::Direction;
 use super::turn::Runner;
 use super::undo::{BUSY, guarded};
+use crate::incident::{Class, Fault};
 use crate::{Context, Error, Result, State};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, Operation, Runaway};
@@ -30,6 +31,10 @@ pub enum Control {
     Delete,
     /// Drops the message that it has put off from the sender that the argument's `from` names.
     Discard,
+    /// Drops the failed turns that it keeps.
+    Forget,
+    /// Only reads: gives what [`show`](crate::inspect::show) does.
+    Show,
 }
 
 impl Control {
@@ -40,15 +45,24 @@ impl Control {
             Control::Resume => "$resume",
             Control::Delete => "$delete",
             Control::Discard => "$discard",
+            Control::Forget => "$forget",
+            Control::Show => "$show",
         }
     }
 
     /// What calling `method` would do, if it is built in.
     pub fn named(method: &str) -> Option<Control> {
         method.starts_with('$').then_some(())?;
-        [Control::Suspend, Control::Resume, Control::Delete, Control::Discard]
-            .into_iter()
-            .find(|control| control.method() == method)
+        [
+            Control::Suspend,
+            Control::Resume,
+            Control::Delete,
+            Control::Discard,
+            Control::Forget,
+            Control::Show,
+        ]
+        .into_iter()
+        .find(|control| control.method() == method)
     }
 
     /// The call that does it to `role`.
@@ -190,6 +204,12 @@ impl Runner<'_> {
             Control::Resume => resumed,
             Control::Delete => Lifecycle { deletion: Some(Deletion::Sweeping(stamp)), ..resumed },
             Control::Discard => return self.discard(args),
+            Control::Forget => {
+                let keys = self.cx.first_keys(Space::Incidents);
+                keys.into_iter().for_each(|key| self.cx.store.remove(key));
+                return Ok(());
+            }
+            Control::Show => return Err(crate::reject(Refusal::AskAsQuery)),
         };
         self.cx.save_lifecycle();
         // It may have got an owner, or a new build, meanwhile.
@@ -209,6 +229,8 @@ impl Runner<'_> {
             earlier.drain(..earlier.len().saturating_sub(RUNAWAYS_KEPT));
             lifecycle.set_aside.retain(|(method, _)| *method != runaway.method);
             lifecycle.set_aside.push((runaway.method.clone(), runaway.cause.clone()));
+            let fault = Fault::new(&runaway.method, Class::SetAside, &runaway.cause);
+            self.turn.fault = Some(fault.into());
             self.turn.warning = self.cx.may_run(&runaway.method).err().map(|why| format!("{why}"));
             self.cx.save_lifecycle();
         }
@@ -255,7 +277,14 @@ impl Runner<'_> {
         timers.iter().for_each(|key| _ = cx.disarm(&key[Space::TimerNames.prefix().len()..]));
         let mut is_done = timers.len() < SWEEP && !cx.forget_sessions_before(before, SWEEP);
         is_done &= cx.release_replies(SWEEP);
-        for space in [Space::Waiters, Space::Value, Space::Maps, Space::Limits, Space::Attempts] {
+        for space in [
+            Space::Waiters,
+            Space::Value,
+            Space::Maps,
+            Space::Limits,
+            Space::Attempts,
+            Space::Incidents,
+        ] {
             let keys = cx.first_keys(space);
             is_done &= keys.len() < SWEEP;
             if !(matches!(space, Space::Maps) && cx.env.probe.bug("deletion-leaves-maps")) {

@@ -2,7 +2,7 @@
 
 mod attempts;
 pub mod bodies;
-mod calls;
+pub(crate) mod calls;
 pub(crate) mod custody;
 mod expiry;
 pub(crate) mod flows;
@@ -19,9 +19,10 @@ pub(crate) mod overlay;
 pub(crate) mod parking;
 pub(crate) mod port;
 pub(crate) mod pressure;
+pub(crate) mod reads;
 pub(crate) mod registry;
 mod repeating;
-mod replay;
+pub(crate) mod replay;
 pub(crate) mod room;
 mod sleeps;
 mod stamps_ahead;

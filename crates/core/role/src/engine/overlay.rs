@@ -1,5 +1,6 @@
 //! The state as one turn sees it: what was there, under what the turn has written.
 
+use super::reads::{Frontier, Reads};
 use crate::{State, Write};
 use alloc::{collections::BTreeMap, vec::Vec};
 use core::ops::Bound;
@@ -13,6 +14,8 @@ const WRITE_OVERHEAD: usize = 8;
 
 pub(crate) struct Overlay<'a> {
     pub base: &'a State,
+    /// Where to note what is read of it.
+    pub reads: Option<&'a Reads>,
     writes: Vec<Write>,
     /// There is none while the writes are few.
     index: Option<Index>,
@@ -75,6 +78,10 @@ impl Span {
         Span { start: prefix, end }
     }
 
+    pub(crate) fn of_key(key: &[u8]) -> Span {
+        Span { start: key.into(), end: [key, &[0]].concat() }
+    }
+
     /// The part that a scan still has before it once it has passed `key`.
     fn beyond<'k>(&'k self, key: Option<&'k [u8]>, direction: Direction) -> Bounds<'k> {
         let (start, end) = (&self.start[..], &self.end[..]);
@@ -101,10 +108,12 @@ impl Direction {
 
 impl<'a> Overlay<'a> {
     pub(crate) fn new(base: &'a State) -> Overlay<'a> {
-        Overlay { base, writes: Vec::new(), index: None, bytes: 0 }
+        Overlay { base, reads: None, writes: Vec::new(), index: None, bytes: 0 }
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&Bytes> {
+        // Even if it is hidden: a gap also covers the keys that were absent.
+        self.reads.inspect(|reads| reads.note_key(key));
         let written = match &self.index {
             None => self.writes.iter().rfind(|write| write.0 == key),
             Some(index) => match index.set.get(key) {
@@ -113,6 +122,12 @@ impl<'a> Overlay<'a> {
             },
         };
         written.map_or_else(|| self.base.get(key), |write| write.1.as_ref())
+    }
+
+    /// The value that the turn has found.
+    pub(crate) fn stored(&self, key: &[u8]) -> Option<&'a Bytes> {
+        self.reads.inspect(|reads| reads.note_key(key));
+        self.base.get(key)
     }
 
     pub(crate) fn set(&mut self, key: Bytes, value: Bytes) {
@@ -139,23 +154,25 @@ impl<'a> Overlay<'a> {
             self.base.range::<[u8], _>(bounds).map(|(key, value)| (&key[..], value))
         };
         let mut stored = stored_in(span.beyond(None, direction));
-        let mut next_stored = direction.next(&mut stored);
+        let next = direction.next(&mut stored);
         let mut next_written = self.first_write(span.beyond(None, direction), direction);
+        let mut frontier = Frontier { reads: self.reads, span, direction, next };
         core::iter::from_fn(move || {
+            let Frontier { span, next: next_stored, .. } = &mut frontier;
             loop {
                 if let Some(gap) = next_stored.and_then(|it| self.index.as_ref()?.gap_at(it.0)) {
                     let far_end = if direction == Direction::Up { gap.1 } else { gap.0 };
                     stored = stored_in(span.beyond(Some(far_end), direction));
-                    next_stored = direction.next(&mut stored);
+                    *next_stored = direction.next(&mut stored);
                 }
                 let comes_first = |write: &&Write| {
                     next_stored.is_none_or(|(key, _)| !direction.is_before(key, &write.0))
                 };
                 let Some((key, value)) = next_written.filter(comes_first) else {
-                    return core::mem::replace(&mut next_stored, direction.next(&mut stored));
+                    return core::mem::replace(next_stored, direction.next(&mut stored));
                 };
                 if next_stored.is_some_and(|(hidden, _)| hidden == key) {
-                    next_stored = direction.next(&mut stored);
+                    *next_stored = direction.next(&mut stored);
                 }
                 next_written = self.first_write(span.beyond(Some(key), direction), direction);
                 if let Some(value) = value {

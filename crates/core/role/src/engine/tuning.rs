@@ -3,7 +3,7 @@
 use selvedge_types::Rng;
 
 /// The engine's settings. Peers need not agree on them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Tuning {
     /// How long a router's call id is remembered. A later retry is refused as too old.
     pub session_memory_ms: u64,

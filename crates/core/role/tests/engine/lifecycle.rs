@@ -157,7 +157,13 @@ fn a_suspended_role_says_so_under_a_higher_version_too() {
 #[test]
 fn a_method_stays_set_aside_until_the_role_is_resumed() {
     let (mut world, shed, role) = (world(), Shed::at("a"), id("shed/a"));
-    let report = Runaway { id: 7, role: role.clone(), method: "knock".into(), cause: "why".into() };
+    let report = Runaway {
+        id: 7,
+        role: role.clone(),
+        method: "knock".into(),
+        cause: "why".into(),
+        input: Default::default(),
+    };
     world.turn(&role, Input::SetAside(&report));
     world.call(shed.fill(1)).unwrap();
     world.fail_over(&role);
@@ -182,6 +188,7 @@ fn no_earlier_report_undoes_a_resumption() {
         role: role.clone(),
         method: method.into(),
         cause: "why".into(),
+        input: Default::default(),
     };
     let reports = [(7, "knock"), (8, "fill")].map(report);
     reports.iter().for_each(|report| _ = world.turn(&role, Input::SetAside(report)));

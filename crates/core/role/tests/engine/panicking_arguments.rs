@@ -98,7 +98,16 @@ fn no_argument_is_read_for_a_method_that_is_set_aside() {
             .unwrap();
         world.run(head_start_ms);
         let (method, cause) = ("close".into(), "it looped".into());
-        world.turn(&role, Input::SetAside(&Runaway { id: 1, role: role.clone(), method, cause }));
+        world.turn(
+            &role,
+            Input::SetAside(&Runaway {
+                id: 1,
+                role: role.clone(),
+                method,
+                cause,
+                input: Default::default(),
+            }),
+        );
         // With no guard, a panic stands for what no guard can catch.
         world.registry = Registry::default().with_role::<Strict>();
         world.run(60_000);

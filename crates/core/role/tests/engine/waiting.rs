@@ -69,7 +69,13 @@ fn a_message_that_can_never_fit_is_reported_and_can_be_discarded() {
 fn a_message_whose_method_is_set_aside_is_reported_and_can_be_discarded() {
     let mut world = World::new(Registry::default().with_role::<Relay>());
     let (role, method) = (id("relay/b"), "fill".into());
-    let runaway = Runaway { id: 1, role: role.clone(), method, cause: "it looped".into() };
+    let runaway = Runaway {
+        id: 1,
+        role: role.clone(),
+        method,
+        cause: "it looped".into(),
+        input: Default::default(),
+    };
     world.turn(&role, Input::SetAside(&runaway));
     pass(&mut world, "fill", 1).unwrap();
     pass(&mut world, "pages", 1).unwrap();

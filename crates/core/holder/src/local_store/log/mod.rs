@@ -9,6 +9,8 @@ use super::record::{Pos, Record};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{borrow::Cow, sync::Arc, vec::Vec};
 use bytes::BytesMut;
+use selvedge_capture::Logged;
+use selvedge_role::incident::is_of_an_incident;
 use selvedge_role::{State, StateKey, Write, is_of_a_call};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,6 +86,8 @@ pub struct Log {
     state_bytes: u64,
     /// The part of that which async calls hold.
     held_bytes: u64,
+    /// The part of it which failed turns take.
+    incident_bytes: u64,
     /// The place just before the tail.
     base: Pos,
     tail: VecDeque<Applied>,
@@ -96,8 +100,10 @@ impl Log {
         let size = |(key, value): (&StateKey, &Bytes)| entry_size(key, value.len());
         let state_bytes = state.iter().map(size).sum();
         let held_bytes = state.iter().filter(|(key, _)| is_of_a_call(key)).map(size).sum();
+        let incident_bytes = state.iter().filter(|(key, _)| is_of_an_incident(key)).map(size).sum();
         let state = StoredState::Open(Arc::new(state));
-        let mut log = Log { state, state_bytes, held_bytes, base: pos, ..Log::default() };
+        let mut log =
+            Log { state, state_bytes, held_bytes, incident_bytes, base: pos, ..Log::default() };
         log.trim(0, u64::MAX);
         log
     }
@@ -126,6 +132,11 @@ impl Log {
     /// The memory that it takes.
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes
+    }
+
+    /// What failed turns take of the state.
+    pub fn incident_bytes(&self) -> u64 {
+        self.incident_bytes
     }
 
     /// The size of the records that it keeps.
@@ -193,6 +204,8 @@ impl Log {
         self.state_bytes = self.state_bytes + added - size(&old);
         if is_of_a_call(key) {
             self.held_bytes = self.held_bytes + added - size(&old);
+        } else if is_of_an_incident(key) {
+            self.incident_bytes = self.incident_bytes + added - size(&old);
         }
         old
     }
@@ -309,6 +322,15 @@ impl Log {
     /// The records after `index`, which the log knows.
     pub fn since(&self, index: u64) -> impl Iterator<Item = &Record> {
         self.tail_after(index).map(|applied| &applied.record)
+    }
+
+    /// The records in the tail with what they replaced, newest first.
+    pub fn recent(&self) -> impl Iterator<Item = Logged<'_>> {
+        self.tail.iter().rev().map(|Applied { record, replaced, .. }| Logged {
+            pos: record.pos,
+            writes: record.encoded(),
+            replaced,
+        })
     }
 
     fn tail_after(&self, index: u64) -> impl Iterator<Item = &Applied> {

@@ -160,7 +160,7 @@ impl Context<'_> {
         let old = match custody.start? {
             _ if unit.is_some_and(|it| it.places.contains_key(key)) => return None,
             // What the unit has written itself is in `places`, or clean.
-            0 => self.store.base.get(key)?.clone(),
+            0 => self.store.stored(key)?.clone(),
             _ => self.store.get(key).or_else(|| unit?.removed.get(key))?.clone(),
         };
         (!custody.is_clean(&old)).then_some(old)

@@ -1,0 +1,74 @@
+//! Which failed turns an owner has room to keep, and reads that panic or never end.
+
+use super::activation::Activation;
+use super::{OwnerCx, Shared};
+use selvedge_access::Directory;
+use selvedge_dataset::Catalog;
+use selvedge_holder::local_store::LocalStore;
+use selvedge_role::incident::{Class, Fault};
+use selvedge_role::{Env, Error, Input, List, Machine, Role, State};
+use selvedge_types::request::CallId;
+use selvedge_types::token::Principal;
+use selvedge_types::{Bytes, Cx, Incarnation};
+
+/// A read is kept as a call with this id, which no role remembers or has a reply for.
+const READ: &CallId = &CallId::Session { stamp: 0, session: 0, seq: 0 };
+
+impl Shared {
+    /// Runs a read-only method at this time of the owner's steady clock.
+    pub fn query(
+        &mut self,
+        steady_ms: u64,
+        state: &State,
+        env: &Env,
+        method: &str,
+        args: &Bytes,
+    ) -> Result<Bytes, Error> {
+        // A list's reads are known to end.
+        if env.role.kind() != List::KIND {
+            let machine = Machine { steady_ms, has_memory: true, process: Incarnation(0) };
+            let input = Input::Call { id: READ, method, args };
+            self.keeper.begin(&self.registry, machine, state, env, &input);
+        }
+        self.timed(|it| it.registry.query_at(Some(steady_ms), state, env, method, args))
+    }
+}
+
+impl Activation {
+    /// How many more bytes the role may take for failures of this class.
+    pub fn room_for(&self, store: &LocalStore, class: Class) -> Option<u64> {
+        // A stock role's rejection is its answer to a caller's mistake.
+        let is_stock = [List::KIND, Catalog::KIND, Directory::KIND].contains(&self.role.kind());
+        let may_grow = self.has_room(store) && store.lets_roles_grow();
+        (may_grow && !(is_stock && class == Class::Rejected))
+            .then(|| store.room_for_incidents(class))
+    }
+
+    /// Takes a read that has panicked as a turn, if that would be kept.
+    pub fn keep_read(
+        &mut self,
+        cx: &mut Cx,
+        ocx: &mut OwnerCx,
+        shared: &mut Shared,
+        fault: &Fault,
+        (client, args): (&Principal, &Bytes),
+    ) {
+        let store = &*ocx.store;
+        let (registry, room) = (&shared.registry, &|class| self.room_for(store, class));
+        if ocx.quorum_check.majority
+            && self.refusal(store, true).is_none()
+            && let Some(replica) = store.replicas.get(&self.role)
+            && shared.keeper.wants(
+                registry,
+                (&self.role, &replica.log.state()),
+                cx.wall_ms,
+                fault,
+                room,
+            )
+        {
+            let input = Input::Call { id: READ, method: &fault.method, args };
+            let turn = self.compute_for(cx, store, shared, Some(client), input);
+            self.apply(cx, ocx.store, shared, turn, false);
+        }
+    }
+}
