@@ -6,13 +6,15 @@ use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Bytes, Frame};
 use hyper::header::CONTENT_LENGTH;
 use hyper::{Method, StatusCode};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{encoding::EncodeLabelSet, encoding::text::encode, registry::Registry};
 use selvedge_live::Traffic;
 use selvedge_peer::{Condition, Verdict};
+use selvedge_role::tally::Tally;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Instant;
 
@@ -120,6 +122,7 @@ impl Metrics {
         let help = "Time until the response has ended, or its client has gone";
         registry.register("http_exchange_seconds", help, self.exchanges.clone());
         add_status(&mut registry, "", status);
+        add_methods(&mut registry, status);
         add_health(registry.sub_registry_with_prefix("fabric"), health);
         for (name, help, value) in [
             ("links", "Links that are open or being opened", traffic.links),
@@ -159,6 +162,24 @@ fn last_byte_apart<E>(
         stream::iter([Some(piece), last].into_iter().flatten().map(Ok))
     };
     pieces.map_ok(split).try_flatten()
+}
+
+/// Only the build's own kinds and methods are labels, and those need no escapes.
+fn add_methods(registry: &mut Registry, status: &Value) {
+    let build = status["build"].as_str().unwrap_or_default();
+    let runs = Family::<[(&str, String); 4], Counter>::default();
+    let seconds = Family::<[(&str, String); 3], Counter<f64>>::default();
+    for tally in Vec::<Tally>::deserialize(&status["methods"]).unwrap_or_default() {
+        let labels = [("build", build), ("kind", &tally.kind), ("method", &tally.method)];
+        let labels = labels.map(|(name, value)| (name, value.to_owned()));
+        seconds.get_or_create(&labels).inc_by(tally.micros as f64 / 1e6);
+        for (outcome, count) in tally.outcomes() {
+            let [build, kind, method] = labels.clone();
+            runs.get_or_create(&[build, kind, method, ("outcome", outcome.into())]).inc_by(count);
+        }
+    }
+    registry.register("method_runs", "Turns and reads of a method, by how they ended", runs);
+    registry.register("method_seconds", "The time that they took", seconds);
 }
 
 fn add_health(registry: &mut Registry, health: &Verdict) {

@@ -82,6 +82,7 @@ fn main() -> ExitCode {
         threads.spawn(a_live_answers_bug_is_replayed_after_many_calls_and_its_owners_death);
         threads.spawn(a_method_that_was_set_aside_is_kept_with_its_argument);
         threads.spawn(only_an_admin_looks_inside_and_bad_files_are_refused);
+        threads.spawn(metrics_count_each_methods_outcomes_and_callers_add_no_label);
     });
     ExitCode::SUCCESS
 }
@@ -222,4 +223,28 @@ fn only_an_admin_looks_inside_and_bad_files_are_refused() {
     assert_refused(&mut fabric.command(&["replay", "cut"]), "cut short");
     assert_refused(&mut fabric.command(&["replay", "/dev/zero"]), "not a capture");
     assert_refused(&mut fabric.command(&["replay", "file", "--failure", "9"]), "lacks failure 9");
+}
+
+fn metrics_count_each_methods_outcomes_and_callers_add_no_label() {
+    let fabric = up(&[]);
+    for argument in [r#"{"file":1,"size":1}"#, r#"{"file":1,"size":3}"#, r#"{"file":"x"}"#] {
+        (0..2).for_each(|_| drop(fabric.run(&["call", "mirror/a", "note", argument])));
+    }
+    for method in ["invented", "made-up\"}"] {
+        fabric.run(&["call", "mirror/a", method]);
+    }
+    fabric.json(&["call", "list/0", "read"]);
+    let text = String::from_iter((0..3).map(|peer| fabric.get(peer, "/metrics").unwrap()));
+    let build = fabric.status(0).unwrap()["build"].clone();
+    let total = |name: &str, labels: &str| {
+        let name = format!("selvedge_method_{name}_total{{build={build},{labels}}} ");
+        text.lines().filter_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok()).sum::<f64>()
+    };
+    let runs = |kind: &str, method: &str, outcome: &str| {
+        total("runs", &format!("kind={kind:?},method={method:?},outcome={outcome:?}"))
+    };
+    let notes = ["ok", "rejected", "unfit", "crashed"].map(|it| runs("mirror", "note", it));
+    assert_eq!(notes, [2.0, 2.0, 2.0, 0.0], "{text}");
+    assert_eq!([runs("mirror", "(unknown)", "unfit"), runs("list", "read", "ok")], [2.0, 1.0]);
+    assert!(total("seconds", r#"kind="mirror",method="note""#) > 0.0 && !text.contains("invented"));
 }

@@ -194,6 +194,8 @@ pub struct Status {
     pub cache: crate::CacheStatus,
     /// Its disk.
     pub disk: DiskStatus,
+    /// How each method's runs have ended, in the roles that it has owned since it started.
+    pub methods: Vec<selvedge_role::tally::Tally>,
     /// Totals since it started.
     pub counters: Counters,
 }
@@ -408,6 +410,7 @@ impl PeerState {
         status.view_waits_for = names(view, membership.waiting_for(now));
         status.peers_elsewhere = names(view, membership.waiting_strays(now));
         (status.roles_acting, status.roles_activating) = data_plane.owners.counts();
+        status.methods = data_plane.owners.tallies();
         (status.cache, status.counters.cache) =
             (data_plane.home.status(), data_plane.home.counters);
         (status.role_replicas, status.chunks) = (store.replicas.count(), store.chunks.stats());

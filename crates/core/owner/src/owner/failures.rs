@@ -6,13 +6,14 @@ use selvedge_access::Directory;
 use selvedge_dataset::Catalog;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_role::incident::{Class, Fault};
+use selvedge_role::tally::Ending;
 use selvedge_role::{Env, Error, Input, List, Machine, Role, State};
 use selvedge_types::request::CallId;
 use selvedge_types::token::Principal;
 use selvedge_types::{Bytes, Cx, Incarnation};
 
 /// A read is kept as a call with this id, which no role remembers or has a reply for.
-const READ: &CallId = &CallId::Session { stamp: 0, session: 0, seq: 0 };
+pub const READ: &CallId = &CallId::Session { stamp: 0, session: 0, seq: 0 };
 
 impl Shared {
     /// Runs a read-only method at this time of the owner's steady clock.
@@ -30,7 +31,12 @@ impl Shared {
             let input = Input::Call { id: READ, method, args };
             self.keeper.begin(&self.registry, machine, state, env, &input);
         }
-        self.timed(|it| it.registry.query_at(Some(steady_ms), state, env, method, args))
+        let (result, took) =
+            self.timed(|it| it.registry.query_at(Some(steady_ms), state, env, method, args));
+        if let Some(ending) = Ending::of_read(result.as_ref().err()) {
+            self.tallies.count(&self.registry, (env.role.kind(), method), ending, took);
+        }
+        result
     }
 }
 

@@ -32,6 +32,7 @@ use selvedge_holder::local_store::{LocalStore, Pos, RoleMemory};
 use selvedge_holder::replication::{Exports, Pulls};
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
 use selvedge_role::incident::Keeper;
+use selvedge_role::tally::{Tallies, Tally};
 use selvedge_role::{Control, Registry};
 use selvedge_store::Lsn;
 use selvedge_types::operation::{Failure, RefusedEffect, RoleError};
@@ -100,6 +101,7 @@ struct Shared {
     turned_away: discards::TurnedAway,
     blocked: blocked::Blocked,
     keeper: Keeper,
+    tallies: Tallies,
 }
 
 /// The roles that this peer owns and has activated.
@@ -137,6 +139,7 @@ impl Owners {
             turned_away,
             blocked,
             keeper: Keeper::default(),
+            tallies: Tallies::default(),
         };
         let (active, unborn, timers, wakeups, refusals) = Default::default();
         Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }
@@ -145,6 +148,11 @@ impl Owners {
     /// The role types of this build.
     pub fn registry(&self) -> &Registry {
         &self.shared.registry
+    }
+
+    /// How each method's runs on this owner have ended.
+    pub fn tallies(&self) -> Vec<Tally> {
+        self.shared.tallies.rows()
     }
 
     /// Gives the role's activation an input, if it has one, and sets its timer afterwards.

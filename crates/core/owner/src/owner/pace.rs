@@ -37,10 +37,11 @@ impl Pace {
 
 impl Shared {
     /// Runs role code, and counts its time.
-    pub(super) fn timed<T>(&mut self, work: impl FnOnce(&mut Shared) -> T) -> T {
+    pub(super) fn timed<T>(&mut self, work: impl FnOnce(&mut Shared) -> T) -> (T, Duration) {
         let (began, result) = (self.registry.stopwatch(), work(self));
-        self.pace.spent.update(|spent| spent + self.registry.stopwatch().saturating_sub(began));
-        result
+        let took = self.registry.stopwatch().saturating_sub(began);
+        self.pace.spent.update(|spent| spent + took);
+        (result, took)
     }
 }
 

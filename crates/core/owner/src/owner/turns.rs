@@ -2,6 +2,7 @@
 
 use super::activation::{Activation, Phase, config};
 use super::batches::{self, Taking};
+use super::failures::READ;
 use super::{OwnerCx, Resource, Shared};
 use alloc::{borrow::Cow, format, sync::Arc, vec};
 use selvedge_access::Account;
@@ -10,6 +11,7 @@ use selvedge_holder::local_store::{LocalStore, Pos, Record, Replica};
 use selvedge_holder::replication::DirectReply;
 use selvedge_role::incident::Fault;
 use selvedge_role::inspect::show;
+use selvedge_role::tally::Ending;
 use selvedge_role::{
     Control, Env, Error, Growth, Input, Lifecycle, Machine, Registry, Reply, State, Turn,
 };
@@ -347,7 +349,16 @@ impl Activation {
         let machine = Machine { steady_ms: steady_ms(cx), has_memory, process: self.process };
         let (state, env) = self.prepare(cx, store, client);
         let room = &|class| self.room_for(store, class);
-        shared.timed(|it| it.keeper.turn(&it.registry, machine, (&state, &env), input, room))
+        let (called, is_counted) = match input {
+            Input::Call { id, method, .. } => (Some(method), id != READ),
+            _ => (None, true),
+        };
+        let (turn, took) =
+            shared.timed(|it| it.keeper.turn(&it.registry, machine, (&state, &env), input, room));
+        if let Some((method, ending)) = Ending::of_turn(&turn, called).filter(|_| is_counted) {
+            shared.tallies.count(&shared.registry, (self.role.kind(), method), ending, took);
+        }
+        turn
     }
 
     /// Logs the writes of the turn that was computed last. Returns the reply to a call that ends in it.
@@ -379,7 +390,7 @@ impl Activation {
             }
             let pos = Pos { generation: self.generation, index: last.index + 1 };
             let record = Record::new(pos, &turn.writes);
-            if let Some(method) = turn.method {
+            if let Some(method) = turn.method.filter(|_| cx.probe.marks) {
                 let (role, writes) = (self.role.clone(), record.encoded().clone());
                 cx.emit(selvedge_types::Event::Ran { role, method, writes });
             }
