@@ -69,6 +69,32 @@ fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
 }
 
 #[test]
+fn a_host_restarts_the_peer_that_dies_and_not_the_one_that_is_stopped() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, first, http) = (folder.path(), free_address(47), free_address(48));
+    succeed(dir, &format!("init --dir f --slots 4 --host a,s,{first},2"));
+    let line =
+        format!("host --dir f/hosts/a --site s --advertise {first} --seed {first} --http {http}");
+    let mut mistaken = selvedge(dir, &format!("{line} -- --log loud"));
+    assert_eq!(mistaken.stderr(Stdio::null()).status().unwrap().code(), Some(1));
+
+    let mut host = Host(selvedge(dir, &format!("{line} -- --log warn")).spawn().unwrap());
+    let pids = || {
+        let listing = std::fs::read(dir.join("f/hosts/a/host.json")).unwrap_or_default();
+        let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap_or_default();
+        let peers = listing["peers"].as_array().into_iter().flatten();
+        Vec::from_iter(peers.filter_map(|it| it["pid"].as_u64()))
+    };
+    succeed(dir, "found --dir f");
+    let before = pids();
+    support::signal(before[1], "TERM");
+    support::signal(before[0], "KILL");
+    eventually("the restart", || matches!(pids()[..], [pid] if !before.contains(&pid)));
+    eventually("its gateway", || support::get(http, "/healthz", "").is_some_and(|it| it.0));
+    assert!(pids().len() == 1 && host.stop());
+}
+
+#[test]
 fn a_running_fabric_of_one_grows_and_an_old_copy_of_it_serves_no_current_client() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, a, b) = (folder.path(), free_address(41), free_address(42));

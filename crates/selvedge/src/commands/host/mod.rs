@@ -1,10 +1,13 @@
 //! `selvedge host`: runs all the peers of one host.
 
+mod peers;
+
 use super::issue::Bundle;
 use crate::Program;
 use crate::cli::{is_name, resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use peers::{Peer, Peers};
+use rustix::process::Signal;
 use selvedge_live::Credentials;
 use selvedge_scenario::Capacity;
 use serde_json::json;
@@ -12,7 +15,8 @@ use std::ffi::OsString;
 use std::io::Write;
 use std::net::UdpSocket;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitCode, Stdio};
+use std::process::{Command, ExitCode};
+use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The peer's options that name a port.
@@ -21,7 +25,8 @@ const PORT_FLAGS: [&str; 4] = ["--listen", "--advertise", "--http", "--s3"];
 /// Run every peer that has credentials in a host's folder, one process each.
 ///
 /// It stays in the foreground and writes DIR/host.json. SIGTERM or SIGINT stops its peers in
-/// order, and SIGHUP is passed on to them. It does not restart a peer that dies.
+/// order, and SIGHUP is passed on to them. It restarts a peer that dies, but none that has
+/// stopped in order or was removed.
 #[derive(clap::Args)]
 pub struct Args {
     /// The host's folder, from `init` or `issue`.
@@ -48,7 +53,8 @@ pub struct Args {
     /// The most that each peer's data folder may take, such as 500GB. It sets the peer's share.
     #[arg(long)]
     size: Option<Capacity>,
-    /// Has each peer record to NAME.jsonl in this folder, for a run's checkers.
+    /// Has each peer record to NAME.jsonl in this folder, for a run's checkers. The run restarts
+    /// the peers that it kills, so this command then does not.
     #[arg(long, value_name = "DIR", help_heading = "Testing")]
     records: Option<PathBuf>,
     /// More options for every peer. See `selvedge peer --help`.
@@ -61,38 +67,6 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     runtime.block_on(supervise(&args))
 }
 
-/// The peers that still run. They are stopped whenever this command ends.
-#[derive(Default)]
-struct Peers(Vec<(String, Child)>);
-
-impl Peers {
-    fn signal(&self, signal: Signal) {
-        for (_, child) in &self.0 {
-            let _ = kill_process(Pid::from_child(child), signal);
-        }
-    }
-
-    /// Forgets the peers that have ended, and says whether all of those ended well or were removed.
-    fn reap(&mut self) -> bool {
-        let mut well = true;
-        self.0.retain_mut(|(name, child)| {
-            let Ok(Some(status)) = child.try_wait() else { return true };
-            if !status.success() {
-                warn(format!("the peer {name} ended with {status}"));
-                well &= status.code() == Some(super::peer::REMOVED.into());
-            }
-            false
-        });
-        well
-    }
-}
-
-impl Drop for Peers {
-    fn drop(&mut self) {
-        self.signal(Signal::TERM);
-    }
-}
-
 async fn supervise(args: &Args) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -103,21 +77,22 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
     let lock = std::fs::File::open(&args.dir)
         .with_context(|| format!("can't open {}", args.dir.display()))?;
     lock.try_lock().with_context(|| format!("{} is in use", args.dir.display()))?;
-    // A peer inherits the mask, so a signal that is passed on waits until the peer listens for it.
-    super::peer::signals().thread_block()?;
-    let (mut peers, mut well) = (start(args)?, true);
-    super::peer::signals().thread_unblock()?;
-    while !peers.0.is_empty() {
+    let mut peers = Peers::new(plan(args)?, &args.dir, args.records.is_none())?;
+    loop {
+        let next = peers.tend().unwrap_or_else(|| Instant::now() + Duration::from_secs(3600));
+        if peers.all.is_empty() {
+            return Ok(if peers.is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
         tokio::select! {
-            _ = terminate.recv() => peers.signal(Signal::TERM),
-            _ = interrupt.recv() => peers.signal(Signal::TERM),
+            _ = terminate.recv() => peers.stop(),
+            _ = interrupt.recv() => peers.stop(),
             _ = read_faults.recv() => peers.signal(Signal::USR1),
             _ = leave.recv() => warn("SIGUSR2 retires one peer, so send it to that peer".into()),
             _ = reload.recv() => peers.signal(Signal::HUP),
-            _ = child_ended.recv() => well &= peers.reap(),
+            _ = child_ended.recv() => {}
+            () = tokio::time::sleep_until(next.into()) => {}
         }
     }
-    Ok(if well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// A name may come to stand for another address of this machine or its router, in either family.
@@ -143,7 +118,7 @@ fn is_own_file(bundle: &Bundle, name: &str) -> bool {
     is_own
 }
 
-fn start(args: &Args) -> Result<Peers> {
+fn plan(args: &Args) -> Result<Vec<Peer>> {
     let bundle = Bundle(std::path::absolute(&args.dir)?);
     let (advertise, http) = (resolve_peer(&args.advertise)?[0], resolve(&args.http)?);
     let listen = &args.listen.clone().map_or_else(|| default_listen(&args.advertise), Ok)?;
@@ -155,12 +130,11 @@ fn start(args: &Args) -> Result<Peers> {
         ensure!(names.len() == 1, "give {flag} before `--`, so that each peer gets its own port");
     }
     let s3 = args.s3.as_deref().map(resolve).transpose()?;
-    let (mut peers, mut listing) = (Peers::default(), Vec::new());
+    let mut peers = Vec::new();
     let sharing = format!("--one-of={}", names.len());
     for (number, name) in names {
         let address = |first| Bundle::peer_address(first, number).map(|own| own.to_string());
-        let mut command = Command::new(std::env::current_exe()?);
-        command.envs(selvedge_live::PEER_ENVIRONMENT);
+        let mut command = Command::new("");
         command.arg("peer").arg("--credentials").arg(bundle.credentials(&name));
         command.arg("--dir").arg(bundle.data(&name));
         command.args(args.site.iter().map(|site| format!("--site={site}")));
@@ -180,26 +154,15 @@ fn start(args: &Args) -> Result<Peers> {
                 .arg("--record")
                 .arg(std::path::absolute(records.join(format!("{name}.jsonl")))?);
         }
-        let child = command.args(&args.more).stdin(Stdio::null()).spawn();
-        let child = child.with_context(|| format!("can't start the peer {name}"))?;
-        let words = [command.get_program()].into_iter().chain(command.get_args());
-        let (pid, words) = (child.id(), words.map(|word| word.to_string_lossy()));
-        peers.0.push((name.clone(), child));
-        listing.push(json!({
+        let arguments = command.args(&args.more).get_args().map(Into::into).collect();
+        let listing = json!({
             "id": name,
             "site": args.site,
-            "pid": pid,
             "address": address(advertise)?,
             "http": address(http)?,
             "dir": bundle.data(&name).to_string_lossy(),
-            "command": words.collect::<Vec<_>>(),
-        }));
-    }
-    let path = bundle.0.join("host.json");
-    if let Err(error) = std::fs::write(&path, format!("{:#}\n", json!({ "peers": listing }))) {
-        // Scripts signal the processes that it lists, so an old or partial one must not stay.
-        let _ = std::fs::remove_file(&path);
-        warn(format!("can't write {}, and the peers run without it: {error}", path.display()));
+        });
+        peers.push(Peer::new(name, arguments, listing));
     }
     Ok(peers)
 }
