@@ -314,6 +314,8 @@ fn each_route_takes_only_the_tokens_that_it_should() {
             "POST /v1/roles/list/own/%24suspend, DELETE /v1/lost-chunks/HASH, \
              POST /v1/roles/list/own/$suspend, POST /v1/roles/list/own/$resume, \
              POST /v1/roles/list/own/$discard, DELETE /v1/roles/list/own, PUT /v1/roles/list, \
+             GET /v1/roles/list/own, GET /v1/captures/list/own, POST /v1/roles/list/own/$show, \
+             POST /v1/roles/list/own/$forget, \
              POST /v1/roles/token-directory/0/list, POST /v1/peers/x/drain, DELETE /v1/pins/99, \
              DELETE /v1/lost-chunks, PUT /v1/takedowns/files/HASH, PUT /v1/takedowns/chunks/HASH",
         ),
