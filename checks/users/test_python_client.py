@@ -171,8 +171,9 @@ def test_roles_are_listed_suspended_and_deleted(fabric: Fabric) -> None:
 
 
 def test_only_an_admin_sees_inside_a_role_and_captures_it(fabric: Fabric, tmp_path: Path) -> None:
-    admin = tomllib.loads((fabric.folder / "fabric/admin.toml").read_text())["token"]
-    client, writer = (Client([fabric.url(0)], it, patience=0) for it in (admin, fabric.token))
+    files = (fabric.folder / f"fabric/{it}.toml" for it in ("admin", "write"))
+    tokens = (tomllib.loads(it.read_text())["token"] for it in files)
+    client, writer = (Client([fabric.url(0)], it, patience=0) for it in tokens)
     writer.call("list/seen", "append", {"value": "tea"})
     assert client.show_role("list/seen")["maps"]["v"]["first"] == [{"key": 0, "value": "tea"}]
     (tmp_path / "capture").write_bytes(client.capture_role("list/seen"))

@@ -264,7 +264,10 @@ fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
     sleep(30 * STEP);
     assert!(host.0.try_wait().unwrap().is_none(), "the host has ended");
     eventually("its first peer", || support::get(http, "/healthz", "").is_some_and(|it| it.0));
-    assert!(home.path().join("f/hosts/a/host.json").symlink_metadata().is_err());
+    // A restart of the second peer may have written it anew.
+    let listing = home.path().join("f/hosts/a/host.json");
+    assert!(!listing.is_symlink());
+    assert!(fs::read_to_string(listing).ok().is_none_or(|it| it.is_empty() || it.contains("a-0")));
 }
 
 #[test]
