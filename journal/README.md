@@ -86,6 +86,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Roles that flood each other](decisions/roles/cycles-of-full-roles.md)
 - [Effects are named by origin](decisions/roles/effects-are-named-by-origin.md)
 - [Idle and deleted roles](decisions/roles/idle-and-deleted-roles.md)
+- [Keeping failed turns](decisions/roles/keeping-failed-turns.md)
+- [Looking inside live roles](decisions/roles/looking-inside-live-roles.md)
 - [A memory budget](decisions/roles/memory-budget.md)
 - [The outbox's work](decisions/roles/outbox-work.md)
 - [Owners run the version that two holders run](decisions/roles/owners-run-the-version-of-two-holders.md)
@@ -107,6 +109,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Checking histories](decisions/tools/checking-histories.md)
 - [The sweep never drew what loses data](decisions/tools/harsh-seeds.md)
 - [Making the simulator as slow as real machines](decisions/tools/host-model.md)
+- [`host` restarts its peers](decisions/tools/host-restarts-its-peers.md)
 - [Limits that stay](decisions/tools/limits-that-stay.md)
 - [Modelling the internet](decisions/tools/modelling-the-internet.md)
 - [Names](decisions/tools/names.md)
