@@ -55,9 +55,15 @@ impl From<Fields> for Row {
     }
 }
 
+/// The usual row gives postcard what its fields would. Each command hashes every row before it can act.
 impl Serialize for Row {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.fields().serialize(serializer)
+        match *self {
+            Row::Usual { holders: [a, b, c], placed } => {
+                (3_u8, a, b, c, placed, None::<()>).serialize(serializer)
+            }
+            Row::Other(ref fields) => fields.serialize(serializer),
+        }
     }
 }
 
@@ -136,12 +142,20 @@ impl Row {
             && holders.iter().filter(|peer| !next.contains(peer)).all(may_leave)
     }
 
+    #[inline]
     pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
-        self.holders().into_iter().chain(self.incoming())
+        let (usual, other, incoming): (&[u16], &[PeerId], _) = match self {
+            Row::Usual { holders, .. } => (holders, &[], None),
+            Row::Other(fields) => (&[], &fields.holders, self.incoming()),
+        };
+        usual.iter().map(|&id| PeerId(id.into())).chain(other.iter().copied().chain(incoming))
     }
 
     /// Whether the slot has holders, each once, and its move changes one of them at most.
     pub(super) fn is_well_formed(&self) -> bool {
+        if let Row::Usual { holders: [a, b, c], .. } = self {
+            return a != b && b != c && a != c;
+        }
         let holders = self.holders();
         !holders.is_empty()
             && are_distinct(&holders)

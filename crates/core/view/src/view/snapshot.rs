@@ -304,6 +304,11 @@ fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u128 {
 
 /// A slot's term.
 pub(super) fn row_term(id: u32, row: &Row, scratch: &mut Vec<u8>) -> u128 {
+    if let Row::Usual { .. } = row {
+        let mut room = [0; 32];
+        let bytes = postcard::to_slice(&(id, row), &mut room).expect("it has at most 26 bytes");
+        return xxhash_rust::xxh3::xxh3_128(bytes);
+    }
     term(id, row, scratch)
         ^ row.sole_refill().map_or(0, |it| term(id, &("sole", it), scratch))
         ^ if row.heard().is_empty() { 0 } else { term(id, &("heard", row.heard()), scratch) }
