@@ -1,13 +1,15 @@
 //! Makes a folder on disk equal to one in a version.
 
 use super::copy::{Beside, Copy, Origin, Scope, remove_unfinished};
+use super::drafts::{self, Drafts, Unsynced};
 use super::folder::{Folder, modified, name_in, split, unfinished_name};
 use super::leftovers::{Leftovers, Sweeper};
 use super::swaps::{Fate, SHELF};
 use super::{notes, off_thread};
 use crate::Client;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
+use futures_util::future::join_all;
+use futures_util::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use rustix::fs::{FileType, Stat};
 use selvedge_dataset::{Address, Branch, Datasets, Entry, Error, File, Kind, Listing};
 use selvedge_dataset::{Modified, Node, Store, Version, check_depth, join};
@@ -26,6 +28,10 @@ const PIECES: usize = 256;
 
 /// How many of a folder's entries one job takes.
 const BATCH: usize = 256;
+
+/// One job's small files end once they have so many bytes, or so many pieces.
+const DRAFTED_BYTES: u64 = 512 << 10;
+const DRAFTED_PIECES: u64 = 16;
 
 /// How many paths an error names.
 const NAMED: usize = 5;
@@ -51,8 +57,13 @@ pub struct Fetched {
 
 enum Job {
     Folder(Box<Unfinished>),
-    /// Writes a file or a link into a folder.
+    /// Writes a large file into a folder.
     Write(Vec<u8>, Entry),
+    /// Writes small files and links into a folder, as drafts.
+    Draft(Vec<u8>, Vec<Entry>),
+    /// Syncs drafts, which are then named.
+    Sync(Vec<Drafts>),
+    Name(Drafts),
     /// Gives a file or a link that is in a folder the entry's time, and a file its note.
     Adopt(Vec<u8>, Entry),
 }
@@ -69,6 +80,7 @@ struct Unfinished {
 /// What is left to do after a job.
 enum Next {
     Job(Job),
+    Drafted(Drafts),
     /// These wait for the end, since other files may need their pieces.
     Sweep(Vec<u8>, BTreeSet<Vec<u8>>),
     /// So does a folder's time, which every change in it sets.
@@ -186,19 +198,29 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         let (mut running, mut sweeps, mut dates) =
             (FuturesUnordered::new(), Vec::new(), Vec::new());
         let (mut unchecked, mut taken_down, mut edited) = (Some(top), BTreeMap::new(), Vec::new());
+        let mut unsynced = Unsynced::default();
         loop {
             while running.len() < JOBS
                 && let Some(next) = todo.pop()
             {
                 match next {
                     Next::Job(job) => running.push(self.work(job)),
+                    Next::Drafted(drafts) => unsynced.add(&self.copy, drafts),
                     Next::Sweep(folder, keys) => sweeps.push((folder, keys)),
                     Next::Date(folder, modified) => dates.push((folder, modified)),
                     Next::TakenDown(path, kind) => _ = taken_down.insert(path, kind),
                     Next::Edited(path) => edited.push(path),
                 }
             }
-            todo.extend(match running.try_next().await? {
+            if let Some(all) = unsynced.take(running.is_empty()) {
+                running.push(self.work(Job::Sync(all)));
+            }
+            let ended = running.try_next().await;
+            if ended.is_err() {
+                running.clear();
+                self.name_what_is_whole(std::mem::take(&mut todo), &mut unsynced).await;
+            }
+            todo.extend(match ended? {
                 Some(next) => next,
                 None if let Some(top) = unchecked.take() => {
                     self.look_back(top, &taken_down).await?
@@ -249,10 +271,16 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
     async fn work(&self, job: Job) -> Result<Vec<Next>> {
         let (above, entry) = match job {
             Job::Folder(folder) => return self.go_through(folder).await,
+            Job::Draft(above, entries) => return self.draft(above, entries).await,
+            Job::Sync(all) => {
+                self.in_folder(b"", Folder::sync_disk).await?;
+                return Ok(Vec::from_iter(all.into_iter().map(|it| Next::Job(Job::Name(it)))));
+            }
+            Job::Name(drafts) => return self.name(drafts).await.map(|()| Vec::new()),
             Job::Adopt(above, entry) => match self.adopt(&above, entry.clone()).await {
                 // Only a file's owner may set its time, but others may replace it.
                 Err(error) if kind_of(&error) == Some(ErrorKind::PermissionDenied) => {
-                    (above, entry)
+                    return Ok(writes(&above, vec![entry]));
                 }
                 adopted => return adopted.map(|()| Vec::new()),
             },
@@ -267,6 +295,65 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 Ok(vec![Next::TakenDown(path, entry.kind)])
             }
             written => written.map(|()| Vec::new()),
+        }
+    }
+
+    async fn draft(&self, above: Vec<u8>, entries: Vec<Entry>) -> Result<Vec<Next>> {
+        let pieces = entries.iter().map(|it| it.kind.totals().chunks.min(PIECES as u64));
+        let _room = self
+            .pieces
+            .acquire_many(pieces.sum::<u64>().clamp(1, 2 * DRAFTED_PIECES) as u32)
+            .await?;
+        let read = |entry: Entry| async {
+            let path = join(&above, &entry.name);
+            let Some(fate) = self.sweeper.fate(&path, &entry.kind).await? else {
+                return Ok(Err(Next::Edited(path)));
+            };
+            let bytes = match &entry.kind {
+                Kind::File(file) => self.datasets.bytes(file).await,
+                _ => Ok(Vec::new()),
+            };
+            match bytes {
+                Err(error) if is_takedown(&error) => Ok(Err(Next::TakenDown(path, entry.kind))),
+                bytes => anyhow::Ok(Ok((entry, fate, bytes?))),
+            }
+        };
+        let (mut next, mut whole) = (Vec::new(), Vec::new());
+        let mut reads = stream::iter(entries).map(read).buffer_unordered(DRAFTED_PIECES as usize);
+        while let Some(read) = reads.try_next().await? {
+            match read {
+                Ok(read) => whole.push(read),
+                Err(left_out) => next.push(left_out),
+            }
+        }
+        drop(reads);
+        let bytes = whole.iter().map(|it| it.2.len() as u64).sum();
+        let (copy, inner) = (self.copy.clone(), above.clone());
+        let drafts = self.in_folder(&above, move |it| copy.draft_all(it, &inner, whole)).await?;
+        (self.progress)(bytes);
+        next.push(Next::Drafted((above, drafts)));
+        Ok(next)
+    }
+
+    async fn name(&self, drafts: Drafts) -> Result<()> {
+        let (copy, above) = (self.copy.clone(), drafts.0.clone());
+        match self.in_folder(&above, move |folder| copy.name_all(folder, &drafts)).await? {
+            Some(path) => bail!("{} {CHANGED}", self.copy.locate(&path).display()),
+            None => Ok(()),
+        }
+    }
+
+    /// Spares a fetch that has failed from leaving thousands of drafts, as far as the disk allows.
+    async fn name_what_is_whole(&self, todo: Vec<Next>, unsynced: &mut Unsynced) {
+        for next in todo {
+            if let Next::Drafted(drafts) | Next::Job(Job::Name(drafts)) = next {
+                unsynced.add(&self.copy, drafts);
+            }
+        }
+        if let Some(all) = unsynced.take(true)
+            && self.in_folder(b"", Folder::sync_disk).await.is_ok()
+        {
+            join_all(all.into_iter().map(|it| self.name(it))).await;
         }
     }
 
@@ -344,7 +431,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         {
             entries.push(entry);
         }
-        let (is_over, mut placed) = (entries.len() < BATCH, Vec::new());
+        let (is_over, mut placed, mut unwritten) = (entries.len() < BATCH, Vec::new(), Vec::new());
         for (entry, mut found) in self.look_for(&path, entries).await? {
             let key = found.map(|stat| Entry::key_of(&entry.name, type_of(&stat).is_dir()));
             let own = extra.take(&key.unwrap_or_else(|| entry.key()));
@@ -363,8 +450,9 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                     self.change(inner, Copy::add_folder).await?;
                 }
             }
-            placed.extend(self.place(&path, entry, found).await?);
+            placed.extend(self.place(&path, entry, found, &mut unwritten).await?);
         }
+        let written = writes(&path, unwritten);
         let then = match is_over {
             true => (!extra.is_empty()).then_some(Next::Sweep(path, extra)),
             false => {
@@ -372,7 +460,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 Some(Next::Job(Job::Folder(Box::new(folder))))
             }
         };
-        Ok(then.into_iter().chain(placed).collect())
+        Ok(then.into_iter().chain(placed).chain(written).collect())
     }
 
     /// Pairs each entry with what its name leads to on disk.
@@ -421,13 +509,21 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         if let Some(stat) = found.filter(|stat| !fits(stat, &entry)) {
             bail!(self.obstacle(b"", &entry, &stat));
         }
-        let mut next = self.place(b"", entry, found).await?;
+        let mut unwritten = Vec::new();
+        let mut next = self.place(b"", entry, found, &mut unwritten).await?;
+        next.extend(writes(b"", unwritten));
         next.push(Next::Sweep(Vec::new(), self.copy.unfinished.iter().cloned().collect()));
         Ok(next)
     }
 
     /// Says what an entry needs, whose name has something of its type or had nothing.
-    async fn place(&self, above: &[u8], entry: Entry, found: Option<Stat>) -> Result<Vec<Next>> {
+    async fn place(
+        &self,
+        above: &[u8],
+        entry: Entry,
+        found: Option<Stat>,
+        unwritten: &mut Vec<Entry>,
+    ) -> Result<Vec<Next>> {
         let path = join(above, &entry.name);
         if let Kind::Folder(_) = entry.kind {
             return Ok(self.enter(path, &entry));
@@ -436,7 +532,8 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         let can_stay = |stat: &Stat| modified(stat) == entry.modified || stat.st_nlink <= 1;
         let Some(stat) = found.filter(|it| can_stay(it) && self.copy.has(&path, &entry.kind))
         else {
-            return Ok(vec![Next::Job(Job::Write(above.into(), entry))]);
+            unwritten.push(entry);
+            return Ok(Vec::new());
         };
         if let Kind::File(file) = &entry.kind {
             match self.datasets.check_not_banned(file).await {
@@ -458,23 +555,12 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
     async fn write(&self, above: &[u8], entry: Entry, fate: Fate) -> Result<()> {
         let Entry { name, modified, kind } = entry;
         let (draft, path) = (Bytes::from(unfinished_name(&name)), join(above, &name));
-        match (kind.clone(), draft.clone()) {
-            (Kind::File(file), draft) => {
-                let written = self.write_file(&path, draft.clone(), &file, modified).await;
-                if written.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(is_takedown)) {
-                    self.sweeper.sweep(above, [draft.into()].into()).await?;
-                }
-                written?
-            }
-            (Kind::Link(target), draft) => {
-                let link = move |folder: &Folder| {
-                    folder.create_link(&draft, &target)?;
-                    folder.set_time(&draft, modified)
-                };
-                self.in_folder(above, link).await?
-            }
-            (Kind::Folder(_), _) => unreachable!("a folder is entered"),
+        let Kind::File(file) = &kind else { unreachable!("only a file is large") };
+        let written = self.write_file(&path, draft.clone(), file, modified).await;
+        if written.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(is_takedown)) {
+            self.sweeper.sweep(above, [draft.to_vec()].into()).await?;
         }
+        written?;
         self.change(path, move |copy, it, path| copy.replace(it, (&draft, &kind), path, fate)).await
     }
 
@@ -485,10 +571,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         file: &File,
         time: Modified,
     ) -> Result<()> {
-        let mode = if file.is_executable { 0o777 } else { 0o666 };
-        // It gets the mode of the file that it replaces only at the end.
-        let mode = if self.copy.item(path).is_some() { mode & 0o700 } else { mode };
-        let (above, content) = (split(path).0, file.hash());
+        let above = split(path).0;
         let window = Kind::File(file.clone()).totals().chunks.clamp(1, 2 * file::WINDOW as u64);
         let _room = self.pieces.acquire_many(window as u32).await?;
         let pieces = self.datasets.read(file, 0..file.bytes(), window as usize).await?;
@@ -499,12 +582,13 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
             let bytes = some.iter().map(|piece| piece.len() as u64).sum();
             left -= bytes;
             let (name, path, copy) = (name.clone(), path.to_vec(), self.copy.clone());
+            let file = file.clone();
             let write = move |folder: &Folder| {
-                let mut open = open.map_or_else(|| folder.create(&name, mode), Ok)?;
+                let mut open =
+                    open.map_or_else(|| copy.begin_file(folder, &name, &path, &file), Ok)?;
                 some.iter().try_for_each(|piece| open.write_all(piece))?;
                 if left == 0 {
-                    copy.notes.add(&copy.root, &open, &path, content);
-                    folder.set_time(&name, time)?;
+                    copy.end_file((folder, &name, &open), &path, file.hash(), time)?;
                     open.sync_all()?;
                 }
                 Ok(Some(open))
@@ -540,6 +624,26 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         let done = off_thread(move || work(&copy.root.at(&inner)?)).await;
         done.with_context(|| format!("can't write in {}", self.copy.locate(path).display()))
     }
+}
+
+/// The jobs that write these files and links into the folder at `above`.
+fn writes(above: &[u8], entries: Vec<Entry>) -> Vec<Next> {
+    let (mut jobs, mut small, mut bytes, mut pieces) = (Vec::new(), Vec::new(), 0, 0);
+    for entry in entries {
+        let totals = entry.kind.totals();
+        if totals.bytes > drafts::FILE_BYTES {
+            jobs.push(Job::Write(above.into(), entry));
+            continue;
+        }
+        small.push(entry);
+        (bytes, pieces) = (bytes + totals.bytes, pieces + totals.chunks);
+        if bytes >= DRAFTED_BYTES || pieces >= DRAFTED_PIECES {
+            jobs.push(Job::Draft(above.into(), std::mem::take(&mut small)));
+            (bytes, pieces) = (0, 0);
+        }
+    }
+    jobs.extend((!small.is_empty()).then(|| Job::Draft(above.into(), small)));
+    Vec::from_iter(jobs.into_iter().map(Next::Job))
 }
 
 fn is_takedown(error: &Error) -> bool {

@@ -22,6 +22,9 @@ pub const TAKEN_OUT: &str = ".selvedge-swap-";
 const LEASE_WAIT: Duration = Duration::from_secs(60);
 const LEASE_PAUSE: Duration = Duration::from_millis(10);
 
+/// ext4, XFS, Btrfs, F2FS and tmpfs. FUSE passes a sync of the whole disk on to nobody.
+const PLAIN: [u32; 5] = [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x0102_1994];
+
 const RACY: &str = "this disk can't give a file its name and spare one that is saved there at that \
     instant; use another disk, or give --delete, which also removes all that the version lacks";
 
@@ -233,6 +236,17 @@ impl Folder {
     /// Makes all that its file system has outlast a loss of power.
     pub fn sync_disk(&self) -> Result<()> {
         Ok(fs::syncfs(&self.0)?)
+    }
+
+    /// Whether a sync of `root`'s disk does what one of each file in this folder would.
+    pub fn is_synced_with(&self, root: &Folder) -> bool {
+        let device = |it: &Folder| fs::fstat(&it.0).map(|stat| stat.st_dev).ok();
+        self.is_plain() && device(self).is_some_and(|it| Some(it) == device(root))
+    }
+
+    /// Whether its file system is one that the kernel keeps by itself, on this machine.
+    pub fn is_plain(&self) -> bool {
+        fs::fstatfs(&self.0).is_ok_and(|it| PLAIN.contains(&(it.f_type as u32)))
     }
 
     pub fn set_time(&self, name: &[u8], modified: Modified) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Publishes folders as datasets, and fetches them.
 
 mod copy;
+mod drafts;
 mod fetch;
 mod files;
 mod folder;

@@ -92,7 +92,8 @@ impl Copy {
     }
 
     fn name_anew(&self, folder: &Folder, old: &[u8], new: &[u8]) -> Result<bool> {
-        let _naming = self.swaps.naming.lock();
+        // A plain disk finds the name free and takes it in one step.
+        let _naming = (!folder.is_plain()).then(|| self.swaps.naming.lock());
         folder.move_to_free(old, folder, new, !self.is_sparing)
     }
 
