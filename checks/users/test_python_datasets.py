@@ -7,11 +7,14 @@ import subprocess
 import tarfile
 import threading
 from pathlib import Path
+from typing import Any
 
 import pytest
 import urllib3
 from blake3 import blake3
-from selvedge_client import Client, RefusedError, RequestError, answers
+from selvedge_client import Client, RefusedError, RequestError, WrongAnswerError, answers
+from selvedge_client.copies import Copy
+from selvedge_client.transport import Transport
 
 from .conftest import LIMIT_S, PROGRAM, Fabric
 
@@ -128,15 +131,43 @@ def test_a_catalog_that_is_away_hides_only_its_own_datasets(fabric: Fabric) -> N
     assert [it["name"] for it in late] == ["obs"]
 
 
+def test_small_files_come_many_to_a_request(
+    fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    datasets, real, sent = Client.local(fabric.folder).datasets, Transport.request, []
+    # These names sort around the slash, and the pages end amid folders and between them.
+    tree = {f"a{'-/0'[it % 3]}{it % 7}/%{it}": b"%d" % it * (it % 900) for it in range(4500)}
+    tree |= {f"b/{size}": os.urandom(size) for size in (256 << 10, (256 << 10) + 1)}
+    datasets.publish("obs", tree)
+
+    def counted(*words: Any, **options: Any) -> Any:
+        sent.append(words[2])
+        return real(*words, **options)
+
+    monkeypatch.setattr(Transport, "request", counted)
+    datasets.fetch("obs", tmp_path / "copy")
+    files = (it for it in (tmp_path / "copy").rglob("*") if it.is_file())
+    assert {str(it.relative_to(tmp_path / "copy")): it.read_bytes() for it in files} == tree
+    assert len(sent) < 10
+
+
+@pytest.mark.parametrize("path", ["../out", "/out", "link/out", "none/out", "link/../../out", "."])
+def test_no_path_of_an_answer_leads_out_of_a_copy(tmp_path: Path, path: str) -> None:
+    copy, time = Copy(os.fsencode(tmp_path / "copy")), {"modified": 0, "nanos": 0}
+    copy.add({"href": "link", "type": "link", "target": "..", **time})
+    with pytest.raises(WrongAnswerError):
+        copy.add({"href": path + "/", "type": "folder", **time})
+
+
 def test_a_fetch_that_fails_waits_for_no_other_file(
     fabric: Fabric, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     datasets, has_ended, tried = Client.local(fabric.folder).datasets, threading.Event(), []
-    datasets.publish("obs", {f"{it:02}": bytes([it]) for it in range(40)})
+    datasets.publish("obs", {f"{it:02}": bytes([it]) * 300_000 for it in range(40)})
     (place := tmp_path / "place").mkdir()
 
     def hang(response: urllib3.BaseHTTPResponse, name: str) -> bytes:
-        if response.data == b"\0":
+        if response.data[0] == 0:
             raise KeyboardInterrupt
         tried.append(name)
         assert has_ended.wait(LIMIT_S)

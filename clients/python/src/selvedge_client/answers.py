@@ -3,6 +3,7 @@
 Each reader gives what the answer says, or raises `WrongAnswerError`.
 """
 
+import json
 from dataclasses import dataclass
 from typing import Any
 
@@ -46,6 +47,27 @@ def capture(response: BaseHTTPResponse) -> bytes:
     if not title.startswith(b"selvedge-capture ") or blake3(rest[32:]).digest() != rest[:32]:
         raise _foreign(response)
     return response.data
+
+
+def bundle(
+    response: BaseHTTPResponse,
+) -> tuple[list[tuple[dict[str, Any], bytes | None]], str | None]:
+    """Some of the entries under a folder, each small file with its bytes, and the next query."""
+    version(response)
+    line, _, bodies = response.data.partition(b"\n")
+    found, at = [], 0
+    try:
+        index = json.loads(line)
+        for entry in index["entries"]:
+            data = None
+            if entry["type"] == "file" and entry["bytes"] <= index["most_bytes"]:
+                data, at = bodies[at : at + entry["bytes"]], at + entry["bytes"]
+                if blake3(data).hexdigest() != entry["hash"]:
+                    raise WrongAnswerError(f"the bytes of {entry['name']!r} have another hash")
+            found.append((entry, data))
+        return found, index["next"]
+    except (ValueError, KeyError, TypeError):
+        raise _foreign(response) from None
 
 
 def fields(response: BaseHTTPResponse, *keys: str, **echoed: object) -> dict[str, Any]:

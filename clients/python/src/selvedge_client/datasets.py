@@ -3,24 +3,24 @@
 import json
 import os
 import tempfile
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
-from contextlib import closing, suppress
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, BinaryIO, Self, TypeVar
-from urllib.parse import unquote_to_bytes, urlencode
+from typing import Any, Self, TypeVar
+from urllib.parse import urlencode
 
 from urllib3 import BaseHTTPResponse
 
 from . import answers, ranges
 from .archive import TEXT, Archive, ChangedError, Tree, UnreadableError
-from .errors import RefusedError, RequestError, WrongAnswerError
+from .copies import Copy, Entry, sync
+from .errors import RefusedError, RequestError
 from .files import Fetch
 from .transport import Transport, segment
 
@@ -52,26 +52,6 @@ class _Address:
     def url(self) -> str:
         names = filter(None, [self.name, self.version, *self.path.split("/")])
         return "/d/" + "/".join(map(segment, names))
-
-
-class _Writes:
-    """A fetch's files. Once this is closed no more are made, so a failure need wait for none."""
-
-    def __init__(self) -> None:
-        self._lock, self._is_closed = threading.Lock(), False
-
-    def create(self, path: bytes, mode: int) -> BinaryIO:
-        with self._lock:
-            self.check()
-            return open(path, "xb", opener=lambda it, flags: os.open(it, flags, mode))
-
-    def check(self) -> None:
-        if self._is_closed:
-            raise CancelledError
-
-    def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
 
 
 class Datasets:
@@ -184,16 +164,11 @@ class Datasets:
         source = self._fixed(address)
         above = os.fsencode(Path(folder).parent)
         with tempfile.TemporaryDirectory(dir=above, ignore_cleanup_errors=True) as scratch:
-            draft, times = scratch + b"/draft", deque[tuple[bytes, int]]()
-            with closing(_Writes()) as writes:
-                files = self._unfold(source, draft, times)
-                deque(_ahead(lambda it: self._write(writes, *it), files, 16), 0)
-            for path, nanos in times:
-                os.utime(path, ns=(nanos, nanos), follow_symlinks=False)
-            written = [draft, *(path for path, _ in times if not os.path.islink(path))]
-            deque(_ahead(_sync, written, 16), 0)
-            os.rename(draft, os.fsencode(folder))
-        _sync(above)
+            with closing(Copy(scratch + b"/draft")) as copy:
+                deque(_ahead(lambda write: write(), self._unfold(source, copy), 16), 0)
+            deque(_ahead(sync, copy.finish(), 16), 0)
+            os.rename(scratch + b"/draft", os.fsencode(folder))
+        sync(above)
         return int(source.version)
 
     def _fixed(self, address: str) -> _Address:
@@ -236,45 +211,27 @@ class Datasets:
             "GET", file.url(), lambda it: check(answers.stretch(it, span)), headers=headers
         )
 
-    def _unfold(
-        self, source: _Address, folder: bytes, times: deque[tuple[bytes, int]]
-    ) -> Iterator[tuple[_Address, bytes, dict[str, Any]]]:
-        """Makes the folders and links, and yields the files that are to be written."""
-        os.mkdir(folder)
-        for entry in self._rows(source.url() + "/", "entries"):
-            raw = unquote_to_bytes(entry["href"]).removesuffix(b"/")
-            name = raw.decode(*TEXT)
-            if name in ("", ".", "..") or "/" in name:
-                raise WrongAnswerError(f"no folder has the name {name!r}")
-            inner, path = replace(source, path=f"{source.path}/{name}"), folder + b"/" + raw
-            times.append((path, entry["modified"] * 10**9 + entry["nanos"]))
-            if entry["type"] == "folder":
-                yield from self._unfold(inner, path, times)
-            elif entry["type"] == "link":
-                os.symlink(unquote_to_bytes(entry["target"]), path)
-            else:
-                yield inner, path, entry
+    def _unfold(self, source: _Address, copy: Copy) -> Iterator[Callable[[], None]]:
+        """Makes the folders, links and small files, and yields the writing of each other file."""
+        query: str | None = "?bundle="
+        while query is not None:
+            entries, query = self._transport.request(
+                "GET", f"{source.url()}/{query}", answers.bundle
+            )
+            for entry, data in entries:
+                inner = copy.add(entry)
+                if data is not None:
+                    copy.write(inner, entry, [data])
+                elif entry["type"] == "file":
+                    file = replace(source, path=f"{source.path}/{inner.decode(*TEXT)}")
+                    yield partial(copy.write, inner, entry, self._parts(file, entry))
 
-    def _write(self, writes: _Writes, source: _Address, path: bytes, entry: dict[str, Any]) -> None:
-        with writes.create(path, 0o777 if entry["executable"] else 0o666) as file:
-            # With this note, `selvedge dataset fetch` can tell the file from an edit.
-            with suppress(AttributeError, OSError):
-                os.setxattr(file.fileno(), "user.selvedge.fetched", entry["hash"].encode())
-            if entry["bytes"] > RANGE_BYTES:
-                for part in self._read(source, 0, entry["bytes"]):
-                    writes.check()
-                    file.write(part)
-            else:
-                read = partial(answers.chunk, name=entry["hash"])
-                file.write(self._transport.request("GET", source.url(), read))
-
-
-def _sync(path: bytes) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    def _parts(self, file: _Address, entry: Entry) -> Iterator[bytes]:
+        if entry["bytes"] > RANGE_BYTES:
+            yield from self._read(file, 0, entry["bytes"])
+        else:
+            read = partial(answers.chunk, name=entry["hash"])
+            yield self._transport.request("GET", file.url(), read)
 
 
 def _ahead(work: Callable[[T], R], items: Iterable[T], most: int) -> Iterator[R]:

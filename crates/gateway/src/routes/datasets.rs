@@ -1,5 +1,6 @@
 //! Datasets under `/d/`, as plain folders and files.
 
+mod bundle;
 pub mod downloads;
 pub mod file;
 mod folder;
@@ -228,6 +229,12 @@ async fn in_version(
         Kind::File(_) if is_latest => Ok(latest::redirect(address, dataset, path)),
         // In place, since `wget -r` would not also save the file that a redirect led it to.
         Kind::File(it) => file::reply(datasets, head, dataset, &found.entry, it, Rules::Web).await,
+        Kind::Folder(node)
+            if !datasets.0.is_for_stranger
+                && let Some(from) = parameter(head, "bundle=") =>
+        {
+            Box::pin(bundle::reply(datasets, *node, &from)).await
+        }
         _ => match listing::add_slash(head) {
             Some(redirect) => Ok(redirect),
             None => Box::pin(folder::reply(gateway, datasets, head, address, dataset, found)).await,
