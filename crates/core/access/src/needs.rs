@@ -14,7 +14,7 @@ const CATALOG: &str = "dataset-catalog";
 const CATALOGS: u8 = 16;
 
 /// The catalog's methods that check a named token's right to the dataset, or that concern none.
-const CATALOG_METHODS: [&str; 16] = [
+const CATALOG_METHODS: [&str; 17] = [
     "abandon",
     "basis",
     "begin",
@@ -31,6 +31,7 @@ const CATALOG_METHODS: [&str; 16] = [
     "revision",
     "set",
     "versions",
+    "vouches",
 ];
 
 pub(crate) fn is_catalog(role: &RoleId) -> bool {
@@ -100,6 +101,7 @@ impl<'a> Need<'a> {
                 | Topic::Health
                 | Topic::Replicas { .. }
                 | Topic::Space
+                | Topic::Mishaps
                 | Topic::Lent(_)
                 | Topic::Copies(_),
             ) => Need::Level(Access::Read, "look at the fabric's peers"),

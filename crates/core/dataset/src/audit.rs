@@ -6,6 +6,7 @@
 use crate::catalog::PAGE;
 use crate::distinct::Distinct;
 use crate::page::{self, Child};
+use crate::shortcut::{Hint, Question, Shortcut, Witnessed};
 use crate::{Catalog, Dataset, Version};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::string::{String, ToString};
@@ -15,7 +16,7 @@ use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::Refusal;
 use selvedge_types::token::TokenId;
-use selvedge_types::{Bytes, Fence, Hash, OpId, PinId};
+use selvedge_types::{Bytes, Fence, Hash, OpId, PeerId, PinId};
 
 /// The most requests at once, and how many of them may be about pages or bodies.
 const WINDOW: usize = 128;
@@ -42,6 +43,14 @@ pub(crate) struct Scope {
     pub carry: Option<PinId>,
     /// A tree to count after them, and the pin under which it must be whole, unless that is known.
     pub new: Option<(Hash, Option<PinId>)>,
+    /// Has it take a witness, and pass over what it may of the new tree.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hint: Option<Hint>,
+}
+
+/// Reads a scope or a finding, whose last field is left out if it is `None`.
+pub(crate) fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, RoleError> {
+    postcard::from_bytes(&[bytes, &[0]].concat()).map_err(reject)
 }
 
 /// What an audit that has come to its end has counted.
@@ -55,6 +64,8 @@ pub(crate) struct Count {
     pub added: u64,
     /// The first versions that add something else than is recorded, with what they add.
     pub corrections: Vec<(u64, u64)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witnessed: Option<Witnessed>,
 }
 
 /// Why an audit has ended early.
@@ -78,6 +89,7 @@ enum Step {
     /// Asks whether the version that holds the audit up is still kept.
     Recheck(u64),
     Chunk(Child, Stage),
+    Shortcut(Question),
 }
 
 #[derive(Clone, Debug)]
@@ -92,6 +104,7 @@ enum Stage {
 impl Step {
     fn is_heavy(&self) -> bool {
         matches!(self, Step::Chunk(it, stage) if !it.is_piece || !matches!(stage, Stage::Pin(_)))
+            || matches!(self, Step::Shortcut(Question::Page(..)))
     }
 }
 
@@ -113,6 +126,7 @@ pub struct Audit {
     trees: VecDeque<Tree>,
     tree: Option<Tree>,
     work: Work,
+    shortcut: Shortcut,
     opened: BTreeSet<Hash>,
     distinct: Distinct,
     /// Whether this tree lacks a page, and what earlier ones were recorded to have under such pages.
@@ -151,12 +165,13 @@ fn question<T: Stored>(call: Call<T>) -> Operation {
 }
 
 impl Audit {
-    /// The audit that an effect of the role with this `fence` asks for.
-    pub fn new(effect: &[u8], fence: Fence) -> Result<Audit, RoleError> {
-        let scope: Scope = postcard::from_bytes(effect).map_err(reject)?;
+    /// The audit that an effect of the role with this `fence` asks for, where these peers are `up`.
+    pub fn new(effect: &[u8], fence: Fence, up: Vec<PeerId>) -> Result<Audit, RoleError> {
+        let scope: Scope = decode(effect)?;
         crate::check_name(&scope.name)?;
         let (trees, tree, work, opened, distinct, count, fault) = Default::default();
         let mut audit = Audit {
+            shortcut: Shortcut::new(scope.hint, scope.new.map(|it| it.0), up),
             scope,
             fence,
             trees,
@@ -203,6 +218,7 @@ impl Audit {
             let op = submit(match step.clone() {
                 Step::List(after) => question(Catalog::of(name).versions(name.clone(), after)),
                 Step::Recheck(it) => question(Catalog::of(name).resolve(name.clone(), Some(it))),
+                Step::Shortcut(question) => question.operation(),
                 Step::Chunk(Child { hash, .. }, stage) => match stage {
                     Stage::Pin(pin) => paid(Operation::Keep { hash, pin, fence: fence() }),
                     Stage::Open | Stage::Fetch(_) => Operation::GetHeld(hash),
@@ -250,6 +266,7 @@ impl Audit {
                 self.finish(&hash, bytes);
             }
             Step::Chunk(chunk, stage) => self.follow(chunk, stage, outcome),
+            Step::Shortcut(question) => self.shortcut.hear(question, outcome),
         }
         self.take_next_tree();
         if self.work.running.is_empty() && !self.work.failed.is_empty() && !self.can_go_on() {
@@ -276,7 +293,8 @@ impl Audit {
     pub fn result(&self) -> Option<Bytes> {
         let finding: Finding = match &self.fault {
             Some(fault) => Err(fault.clone()),
-            None => Ok(self.work.is_over().then(|| self.count.clone())?),
+            None if !self.work.is_over() => return None,
+            None => Ok(Count { witnessed: self.shortcut.report(), ..self.count.clone() }),
         };
         Some(postcard::to_allocvec(&finding).expect("it has only encodable fields").into())
     }
@@ -299,6 +317,10 @@ impl Audit {
 
     /// Trees go one at a time, so that a chunk counts for the first that has it.
     fn take_next_tree(&mut self) {
+        if self.work.is_over() {
+            let questions = self.shortcut.next_questions();
+            questions.into_iter().for_each(|it| self.work.push(Step::Shortcut(it)));
+        }
         while self.work.is_over() {
             let (count, ended) = (&mut self.count, self.tree.map(|it| it.kept));
             let mut added = (self.distinct.bytes() + self.hidden_bytes).saturating_sub(count.used);
@@ -333,6 +355,7 @@ impl Audit {
             self.opened.clear();
         }
         match (self.tree.and_then(|it| it.pin), chunk.leaf_bytes) {
+            _ if self.shortcut.covers(&chunk) => {}
             (None, Some(bytes)) => self.finish(&chunk.hash, bytes),
             _ if !chunk.is_piece && !self.opened.insert(chunk.hash) => {}
             (pin, _) => self.work.push(Step::Chunk(chunk, pin.map_or(Stage::Open, Stage::Pin))),

@@ -1,4 +1,4 @@
-//! How a new tree differs from a stored one. It reads only the folders in which they differ.
+//! How a new tree differs from a stored one. It reads only the pages in which they differ.
 
 use crate::{Datasets, Entry, Kind, Listing, Node, Result, Store};
 use alloc::vec::Vec;
@@ -59,6 +59,9 @@ impl<S: Store> Datasets<S> {
     async fn compare_folder(&self, (new, old): Pair) -> Result<(Difference, Vec<Pair>)> {
         let (mut entries, mut former) = (self.entries(new), old.map(|it| self.entries(it)));
         let (mut found, mut inner) = (Difference::NONE, Vec::new());
+        if let Some(former) = &mut former {
+            former.leave_out_shared(&mut entries).await?;
+        }
         let mut next = next_of(&mut former).await?;
         while let Some(entry) = entries.next().await? {
             let (key, mut before) = (entry.key(), None);

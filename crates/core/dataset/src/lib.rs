@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
-//! | `publish`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
+//! | `publish`, `sieve`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
 //! | `read`, `decoded` | Looking up, listing and reading |
 //! | `links` | The same with links followed, for HTTP and S3 |
 //! | `served` | What a gateway goes on serving while it is cut off |
@@ -15,7 +15,7 @@
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
 //! | `kept` | Finding what kept versions name, for a recovery |
-//! | `audit`, `distinct` | Pinning and counting all of a tree, for that role |
+//! | `audit`, `shortcut`, `distinct` | Pinning and counting a tree, for that role |
 #![no_std]
 
 extern crate alloc;
@@ -40,6 +40,8 @@ mod page;
 mod publish;
 mod read;
 mod served;
+mod shortcut;
+mod sieve;
 mod store;
 mod survey;
 mod tree;

@@ -1,7 +1,7 @@
 //! Stores what a new version adds, and commits it.
 //!
-//! **No commit is sent until the holders of each of the tree's chunks have said, during this
-//! publication, that they have it under the draft's pin.**
+//! It asks the holders about each chunk that it does not send, unless the catalog vouches for the
+//! base and that has the chunk. The commit's audit takes its word for nothing.
 
 use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
 use crate::page::{Page, join};
@@ -36,6 +36,8 @@ pub trait Source {
     const ASKED: usize = 512;
     /// The most chunks that are being sent.
     const SENT: usize = 128;
+    /// How many bytes may wait to be compared with the last version.
+    const HELD: usize = 32 << 20;
     /// Whether its files have times that are worth comparing with the last version's.
     const IS_DATED: bool = false;
 
@@ -65,6 +67,7 @@ pub struct AllowEmpty<T>(T, bool);
 impl<T: Source> Source for AllowEmpty<T> {
     const ASKED: usize = T::ASKED;
     const SENT: usize = T::SENT;
+    const HELD: usize = T::HELD;
     const IS_DATED: bool = T::IS_DATED;
 
     fn build(self) -> impl Stream<Item = Result<Built>> {
@@ -88,16 +91,17 @@ pub enum Built {
 /// A copy of a [`Chunk`].
 #[derive(Clone, Debug)]
 pub struct Unsent {
-    hash: Hash,
-    bytes: Bytes,
-    path: Vec<u8>,
-    is_piece: bool,
+    pub(crate) hash: Hash,
+    pub(crate) bytes: Bytes,
+    pub(crate) path: Vec<u8>,
+    pub(crate) is_piece: bool,
+    pub(crate) is_in_base: bool,
 }
 
 impl From<Chunk<'_>> for Built {
     fn from(Chunk { hash, bytes, path, offset }: Chunk) -> Built {
         let (bytes, path) = (Bytes::copy_from_slice(bytes), path.into());
-        Built::Chunk(Unsent { hash, bytes, path, is_piece: offset.is_some() })
+        Built::Chunk(Unsent { hash, bytes, path, is_piece: offset.is_some(), is_in_base: false })
     }
 }
 
@@ -270,7 +274,10 @@ impl<S: Store> Datasets<S> {
         let (mut root, mut recent) = (None, BTreeSet::new());
         let (mut survey, mut found) = (Survey::default(), 0);
         let mut newest_time = None;
-        let questions = source.build().try_filter_map(|built| {
+        let built = pin!(source.build());
+        let whole = self.0.whole_base(draft).await;
+        let built = crate::sieve::sift(self.0.clone(), whole, built, T::HELD);
+        let questions = built.try_filter_map(|built| {
             if recent.len() == RECENT {
                 recent.clear();
             }
@@ -338,8 +345,9 @@ impl<S: Store> Datasets<S> {
                 newest_time = files.map(|it| it.modified.seconds).max();
             }
         }
-        let is_kept = (draft.base.is_some() || draft.is_resumed)
-            && self.0.keep(draft.pin, chunk.hash).await.map_err(|it| chunk.blame(it))?;
+        let is_kept = chunk.is_in_base
+            || (draft.base.is_some() || draft.is_resumed)
+                && self.0.keep(draft.pin, chunk.hash).await.map_err(|it| chunk.blame(it))?;
         Ok((chunk, is_kept, newest_time))
     }
 

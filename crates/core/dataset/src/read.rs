@@ -3,7 +3,9 @@
 use crate::page::{Page, names};
 use crate::{Address, Branch, Content, Datasets, Entry, Error, File, Kind, Node, Result};
 use crate::{Dataset, Store, Version, join};
-use alloc::{boxed::Box, collections::VecDeque, format, sync::Arc, vec, vec::Vec};
+use alloc::{
+    boxed::Box, collections::BTreeSet, collections::VecDeque, format, sync::Arc, vec, vec::Vec,
+};
 use core::ops::Range;
 use futures_util::future::try_join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -236,6 +238,50 @@ impl<S: Store> Listing<S> {
         Ok(self.ready.pop_front())
     }
 
+    /// Has two listings that have not begun leave out the pages that both have.
+    pub(crate) async fn leave_out_shared(&mut self, other: &mut Listing<S>) -> Result {
+        let mut both = [self, other];
+        for it in &mut both {
+            let Some(top) = it.top.take() else { continue };
+            let page = it.datasets.page(top, None, false).await?;
+            it.take(page);
+        }
+        loop {
+            let [a, b] = [0, 1]
+                .map(|at| BTreeSet::from_iter(both[at].unread.iter().map(|it| it.1.node.hash)));
+            for it in &mut both {
+                it.unread
+                    .retain(|(_, it)| !(a.contains(&it.node.hash) && b.contains(&it.node.hash)));
+            }
+            let height = both.iter().flat_map(|it| &it.unread).map(|it| it.0).max();
+            if height.is_none_or(|it| it == 0) {
+                return Ok(());
+            }
+            // All that one of them has yet to read is of one height.
+            for it in both.iter_mut().filter(|it| it.unread.last().map(|it| it.0) == height) {
+                for some in core::mem::take(&mut it.unread).chunks(READ_AHEAD) {
+                    let read = |at: &(u16, Branch)| {
+                        it.datasets.page(at.1.node.hash, Some(at.clone()), false)
+                    };
+                    let pages = try_join_all(Vec::from_iter(some.iter().map(read))).await?;
+                    pages.into_iter().for_each(|page| it.take(page));
+                }
+            }
+        }
+    }
+
+    fn take(&mut self, page: Arc<Page>) {
+        match Arc::unwrap_or_clone(page) {
+            Page::Entries(entries) => {
+                self.width = READ_AHEAD.min(self.width + 1);
+                self.ready.extend(entries.into_iter().filter(|it| it.cmp_key(&self.from).is_ge()));
+            }
+            Page::Branches { depth, branches } => {
+                self.unread.extend(branches.into_iter().rev().map(|it| (depth.into(), it)));
+            }
+        }
+    }
+
     async fn fill(&mut self, has: &mut Has<'_>) -> Result {
         while self.ready.is_empty() && (self.top.is_some() || !self.unread.is_empty()) {
             let mut reads =
@@ -251,19 +297,7 @@ impl<S: Store> Listing<S> {
                     }
                 }
             }
-            for page in try_join_all(reads).await? {
-                match Arc::unwrap_or_clone(page) {
-                    Page::Entries(entries) => {
-                        self.width = READ_AHEAD.min(self.width + 1);
-                        self.ready.extend(
-                            entries.into_iter().filter(|it| it.cmp_key(&self.from).is_ge()),
-                        );
-                    }
-                    Page::Branches { depth, branches } => {
-                        self.unread.extend(branches.into_iter().rev().map(|it| (depth.into(), it)));
-                    }
-                }
-            }
+            try_join_all(reads).await?.into_iter().for_each(|page| self.take(page));
         }
         Ok(())
     }

@@ -362,6 +362,17 @@ impl PeerState {
             }
             Topic::Directive(_) => unreachable!("it is carried out before it is reported"),
             Topic::Stamp => serde_json::to_vec(&self.membership.stamp(cx.now)),
+            Topic::Mishaps => {
+                let Some(store) = self.data_plane.as_ref().map(|it| &it.store) else {
+                    return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+                };
+                let process = self.membership.stamp(cx.now).clock;
+                serde_json::to_vec(&(
+                    process,
+                    store.chunks.store().mishaps(),
+                    store.view.takedowns(),
+                ))
+            }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
                 let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));

@@ -284,6 +284,8 @@ pub enum Topic {
     Copies(Vec<RoleId>),
     /// Its monotonic clock, as a [`crate::dating::Stamp`].
     Stamp,
+    /// Something that stays the same for as long as it has lost no chunk that it knows of.
+    Mishaps,
     /// How far this order has come, which the question also gives. Only an admin may ask.
     Directive(alloc::boxed::Box<crate::directive::Directive>),
     /// A page of a role's recent turns and state. It is not JSON, and only an admin may ask.

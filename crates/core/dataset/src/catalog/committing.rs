@@ -5,11 +5,13 @@
 //! catalog's newest pin.
 
 use super::basis::check_age;
-use super::counting::Used;
+use super::counting::{Used, most_after};
 use super::freeing::audit;
 use super::records::{AUTHORS, DATASETS, PROVEN};
+use super::wholeness::{hint, note_whole};
 use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, receipts, rights, versions};
 use crate::audit::{Count, Fault, Scope};
+use crate::shortcut::Witnessed;
 use alloc::format;
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
 use selvedge_types::Hash;
@@ -87,25 +89,38 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
     let scope = flow.step_with("scope", commit.clone(), |me, cx, commit| {
         let (Draft { name, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
+        let (last, chunks) = (record.last, commit.root.totals.chunks);
         if let Some(latest) = unchanged(cx, &commit)? {
-            let (last, new) = (record.last, Some((latest.root.hash, me.pin)));
-            return Ok(Scope { name, after: last, last, carry: None, new });
+            let hint = hint(cx, &name, chunks, me.pin)?;
+            let new = Some((latest.root.hash, me.pin));
+            return Ok(Scope { name, after: last, last, carry: None, new, hint });
         }
         record.apply(commit.settings);
-        let after = match record.quota {
-            0 => record.last,
-            _ => versions::last_retired(cx, &name, record.versions + 1, commit.keep)?,
+        let pin = proof_of(cx, &commit.draft, root)?.is_none().then_some(pin);
+        let may_fit = record.most.is_some_and(|it| it.saturating_add(commit.added) <= record.quota);
+        let mut hint = hint(cx, &name, chunks, pin)?;
+        let after = match record.quota == 0 || may_fit && pin.is_some() {
+            true => last,
+            false => {
+                // A count needs every page.
+                hint.iter_mut().for_each(|it| it.whole = None);
+                versions::last_retired(cx, &name, record.versions + 1, commit.keep)?
+            }
         };
-        let new = Some((root, proof_of(cx, &commit.draft, root)?.is_none().then_some(pin)));
-        Ok(Scope { name, after, last: record.last, carry: None, new })
+        Ok(Scope { name, after, last, carry: None, new: Some((root, pin)), hint })
     })?;
     let found = audit(flow, &scope).await?;
     let input = (commit.clone(), scope, found.clone());
     flow.step_with("found", input, |me, cx, (commit, scope, found)| {
         let Draft { name, id, pin, .. } = commit.draft.clone();
         match found {
-            Ok(count) if repeated(cx, &commit)?.is_none() => {
+            Ok(mut count) if repeated(cx, &commit)?.is_none() => {
                 me.hold_open(cx, &commit.draft)?;
+                if let Some((root, None)) = scope.new {
+                    // This one has only counted, so the first one's witness stands.
+                    let first = proof_of(cx, &commit.draft, root)?.and_then(|it| it.1.witnessed);
+                    count.witnessed = first.map(|it| Witnessed { beside: None, ..it });
+                }
                 PROVEN.insert(cx, &(name, id), &(scope, count));
             }
             Err(Fault::Dropped(_)) => {
@@ -147,8 +162,10 @@ impl Catalog {
         check_age(cx, commit.basis)?;
         ensure!(commit.root.totals.files > 0 || commit.allows_empty, "{EMPTY}");
         if let Some(latest) = unchanged(cx, commit)? {
-            let proof = proof_of(cx, &commit.draft, latest.root.hash)?.and_then(|it| it.0.new);
-            ensure!(proof.is_some_and(|(_, pin)| pin == self.pin), "{UNPROVEN}");
+            let proof = proof_of(cx, &commit.draft, latest.root.hash)?;
+            let proof = proof.filter(|it| it.0.new.is_some_and(|(_, pin)| pin == self.pin));
+            let (_, count) = proof.ok_or(reject(UNPROVEN))?;
+            note_whole(cx, &commit.draft.name, latest.number, self.pin, &count)?;
             return self.end_draft(cx, commit.clone(), Some(latest));
         }
         if cx.bug("commit-trusts-dropped-pin") {
@@ -157,9 +174,11 @@ impl Catalog {
         let proof = proof_of(cx, &commit.draft, commit.root.hash)?;
         let (scope, count) = &proof.ok_or(reject(UNPROVEN))?;
         let added = commit.added.min(count.added);
+        let most = most_after(cx, scope, count, commit.root)?;
         let version = self.end_draft(cx, Commit { added, ..commit.clone() }, None)?;
+        note_whole(cx, &scope.name, version.number, Some(commit.draft.pin), count)?;
         let quota = DATASETS.get(cx, &scope.name)?.map_or(0, |it| it.quota);
-        match self.take_count(cx, scope, count, Some(version.number))? {
+        match self.take_commits_count(cx, scope, count, version.number, most)? {
             Used::Exactly(used) => check_quota(&scope.name, used, quota)?,
             Used::AtMost(most) => {
                 check_quota(&scope.name, most, quota).or(Err(reject(UNPROVEN)))?

@@ -2,13 +2,39 @@
 //!
 //! A commit or a retirement only guesses, and an audit then counts. No quota rests on a guess.
 
-use super::records::{DATASETS, UNCOUNTED, VERSIONS};
+use super::records::{DATASETS, Record, UNCOUNTED, VERSIONS};
 use super::{Catalog, Version};
+use crate::Node;
 use crate::audit::{CORRECTIONS, Count, Scope};
-use alloc::{string::String, vec::Vec};
+use alloc::{format, string::String, vec::Vec};
 use core::ops::Bound;
 use selvedge_role::{Context, Result};
 use selvedge_types::Duration;
+
+/// A count takes work for all that is kept. So it waits until one part in so many of the versions and of
+/// the bytes has changed, unless there are few bytes, or else for this long.
+const SHARE: u64 = 32;
+const LITTLE: u64 = 8 << 20;
+const LATEST: Duration = Duration::from_secs(600);
+
+fn timer_of(name: &str) -> String {
+    format!("count-{name}")
+}
+
+/// The most that a dataset can use once it has the tree under `root` too, which an audit has counted.
+pub(super) fn most_after(
+    cx: &Context,
+    scope: &Scope,
+    count: &Count,
+    root: Node,
+) -> Result<Option<u64>> {
+    let more = match count.witnessed.and_then(|it| it.beside) {
+        Some(number) if VERSIONS.contains(cx, &(scope.name.clone(), number)) => count.used,
+        Some(_) => count.used.max(root.totals.stored),
+        None => count.used,
+    };
+    Ok(DATASETS.get(cx, &scope.name)?.and_then(|it| it.most).map(|it| it.saturating_add(more)))
+}
 
 /// What a count says of the versions that are kept now.
 pub(super) enum Used {
@@ -23,10 +49,41 @@ fn outside(cx: &Context, Scope { name, after, last, .. }: &Scope) -> Result<Vec<
 }
 
 impl Catalog {
-    /// Has the dataset counted again.
-    pub(super) fn doubt_count(&self, cx: &mut Context, name: &str) {
+    /// Notes a change of about so many `bytes`, and has the dataset counted again in time.
+    pub(super) fn doubt_count(&self, cx: &mut Context, name: &str, it: &mut Record, bytes: u64) {
+        it.drift = (it.drift.0.saturating_add(1), it.drift.1.saturating_add(bytes));
+        let [changes, bytes] = [it.drift.0, it.drift.1].map(|it| it.saturating_mul(SHARE));
+        if changes >= it.versions && bytes.saturating_add(LITTLE) >= it.used {
+            self.count_soon(cx, name);
+        } else if cx.timer(&timer_of(name)).is_none() {
+            let count = Catalog::at(cx.name()).count_when_due(name.into());
+            cx.set_timer(&timer_of(name), LATEST, count);
+        }
+    }
+
+    pub(super) fn count_soon(&self, cx: &mut Context, name: &str) {
+        cx.cancel_timer(&timer_of(name));
         UNCOUNTED.insert(cx, &name.into(), &());
         self.go_on(cx, Duration::ZERO);
+    }
+
+    /// Records what a commit's audit has counted. Its tree has become the version `new`.
+    pub(super) fn take_commits_count(
+        &mut self,
+        cx: &mut Context,
+        scope: &Scope,
+        count: &Count,
+        new: u64,
+        most: Option<u64>,
+    ) -> Result<Used> {
+        let mut record = DATASETS.get(cx, &scope.name)?.unwrap_or_default();
+        record.most = most;
+        DATASETS.insert(cx, &scope.name, &record);
+        let has_passed_some = count.witnessed.is_some_and(|it| it.beside.is_some());
+        match has_passed_some || scope.after == scope.last && record.versions > 1 {
+            true => Ok(Used::AtMost(most.unwrap_or(u64::MAX))),
+            false => self.take_count(cx, scope, count, Some(new)),
+        }
     }
 
     pub(super) fn has_uncounted(&self, cx: &Context) -> bool {
@@ -68,12 +125,20 @@ impl Catalog {
             self.recount(&mut record, core::mem::replace(&mut held.version.added, added), added);
             VERSIONS.insert(cx, &key, &held);
         }
+        if holds && others.is_empty() {
+            (record.most, record.drift) = (Some(count.used), (0, 0));
+        } else if new.is_none() && UNCOUNTED.remove(cx, name) {
+            // Otherwise a dataset that changes faster than it is counted would be counted for ever.
+            record.drift = (0, 0);
+            self.doubt_count(cx, name, &mut record, 0);
+        }
         DATASETS.insert(cx, name, &record);
         if !holds || !others.is_empty() {
             let sizes = others.iter().map(|it| it.root.totals.stored);
             return Ok(Used::AtMost(sizes.fold(count.used, u64::saturating_add)));
         } else if record.used == count.used && count.corrections.len() < CORRECTIONS {
             UNCOUNTED.remove(cx, name);
+            cx.cancel_timer(&timer_of(name));
         }
         Ok(Used::Exactly(count.used))
     }

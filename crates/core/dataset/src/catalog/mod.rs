@@ -13,6 +13,7 @@ mod receipts;
 mod records;
 mod rights;
 mod versions;
+mod wholeness;
 
 pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
@@ -221,6 +222,11 @@ impl Catalog {
         committing::commit(flow, commit).await
     }
 
+    /// Whether the holders are known to have all of a draft's base under its pin.
+    pub async fn vouches(flow: Flow<'_, Self>, draft: Draft) -> Result<bool> {
+        wholeness::vouches(flow, draft).await
+    }
+
     /// Whether a commit of this draft is still asking the holders.
     pub fn is_committing(&self, cx: &Context, name: String, id: u64) -> Result<bool> {
         rights::require(cx, Right::Write, &name)?;
@@ -369,6 +375,11 @@ impl Catalog {
     fn age_receipts(&mut self, cx: &mut Context) -> Result {
         cx.use_reserve();
         receipts::forget_old(cx)
+    }
+
+    fn count_when_due(&mut self, cx: &mut Context, name: String) {
+        cx.use_reserve();
+        self.count_soon(cx, &name);
     }
 
     fn free_when_due(&mut self, cx: &mut Context) {

@@ -190,6 +190,15 @@ pub(super) struct Record {
     pub dates: Option<Dates>,
     #[serde(default)]
     pub fallbacks: Fallbacks,
+    /// The last version that an audit found whole, under which pin, and with what witness.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub whole: Option<(u64, PinId, Hash)>,
+    /// Its versions use no more than this, unless that is unknown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub most: Option<u64>,
+    /// How many changes there have been since it was last counted, and about how many bytes in them.
+    #[serde(default)]
+    pub drift: (u64, u64),
 }
 
 impl Record {

@@ -141,7 +141,11 @@ impl Catalog {
         VERSIONS.insert(cx, &key, &held);
         BY_PIN.insert(cx, &(pin.0, key), &());
 
-        self.doubt_count(cx, name);
+        self.doubt_count(cx, name, &mut record, added);
+        if !follows_base {
+            // Its publisher has counted against another version.
+            self.count_soon(cx, name);
+        }
         self.retire_surplus(cx, commit, record).map(|()| version)
     }
 
@@ -206,7 +210,7 @@ impl Catalog {
             record.is_public = false;
         }
         self.note_dead(cx, dead);
-        self.doubt_count(cx, name);
+        self.doubt_count(cx, name, record, dead);
         Ok(())
     }
 

@@ -7,7 +7,9 @@ use selvedge_dataset::{
 use selvedge_role::{Effect, Env, Input, Machine, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{CallId, Refusal};
-use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, OpId, PinId, Probe, Rng, RoleId};
+use selvedge_types::{
+    Bytes, Duration, Fence, Generation, Hash, OpId, PeerId, PinId, Probe, Rng, RoleId,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -39,6 +41,11 @@ pub struct World {
     pub keeps_owners: bool,
     /// The view that the last restore skipped to.
     pub restored_in: u64,
+    /// What audits have asked for.
+    pub audited: u64,
+    /// The holder meets whatever a test takes from `chunks`, by how many it should have.
+    pub mishaps: u64,
+    held: usize,
     /// Each call has a new owner, who begins before the change's basis is read.
     has_given_basis: bool,
     generation: Generation,
@@ -118,6 +125,7 @@ impl World {
 
     fn put(&mut self, pin: PinId, bytes: Bytes) -> Outcome {
         let hash = Hash::of(&bytes);
+        self.held += usize::from(!self.chunks.contains_key(&hash));
         self.chunks.entry(hash).or_insert((bytes, BTreeSet::new()));
         self.keep(pin, hash)
     }
@@ -147,13 +155,15 @@ impl World {
 
     pub fn drop_pin(&mut self, pin: PinId) {
         self.pins.remove(&pin);
-        self.chunks.retain(|_, (_, pins)| !pins.is_disjoint(&self.pins));
+        let freed = self.chunks.extract_if(.., |_, it| it.1.is_disjoint(&self.pins)).count();
+        self.held = self.held.saturating_sub(freed);
     }
 
     /// Runs an audit to its end. Its requests are no client's.
     fn audit(&mut self, role: &RoleId, scope: &[u8]) -> Bytes {
         let fence = Fence { role: role.clone(), generation: self.generation };
-        let (mut audit, counts) = (Audit::new(scope, fence).unwrap(), (self.requests, self.keeps));
+        let (mut audit, counts) =
+            (Audit::new(scope, fence, vec![PeerId(0)]).unwrap(), (self.requests, self.keeps));
         let mut asked = Vec::new();
         while audit.advance(|operation| {
             asked.push(operation);
@@ -163,6 +173,7 @@ impl World {
                 audit.on_outcome(OpId(op), self.execute(operation), |_, _| false);
             }
         }
+        self.audited += self.requests - counts.0;
         (self.requests, self.keeps) = counts;
         self.now_ms += self.audit_ms;
         audit.result().expect("nothing here fails for a while")
@@ -272,6 +283,11 @@ impl World {
                 let result =
                     turn.reply.map_or_else(|| self.resolved.remove(0).2, |it| it.unwrap().1);
                 Ok(Done::Reply { generation: self.generation, result })
+            }
+            Operation::Inspect { .. } => {
+                self.mishaps += self.held.abs_diff(self.chunks.len()) as u64;
+                self.held = self.chunks.len();
+                Ok(Done::Report(format!("{:?}", (self.mishaps, self.taken_down.len())).into()))
             }
             other => panic!("datasets do not {other:?}"),
         }

@@ -22,7 +22,9 @@ impl Activation {
         scope: &[u8],
         fence: Fence,
     ) {
-        let begin = || Audit::new(scope, fence).map(Box::new);
+        let view = &ocx.store.view;
+        let up = view.members().map(|(peer, _)| peer).filter(|&peer| view.is_up(peer));
+        let begin = || Audit::new(scope, fence, up.collect()).map(Box::new);
         match self.outbox.take_audit(target).map_or_else(begin, Ok) {
             Ok(mut audit) => {
                 audit.resume();

@@ -2,7 +2,9 @@
 
 use super::fabric::{Fabric, PEERS};
 use super::lost_chunks::{assert_healthy, order, peer, run};
-use selvedge_dataset::{Basis, Catalog, Chunk, Cuts, Files, Settings, Sink, catalog::Commit};
+use selvedge_dataset::{
+    Basis, Catalog, Chunk, Cuts, Files, Settings, Sink, Version, catalog::Commit,
+};
 use selvedge_role::{Call, Registry, Stored};
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::{Bytes, Hash};
@@ -88,6 +90,73 @@ fn only_an_owner_dates_a_change_and_any_holder_gives_the_revision() {
     assert!(opens(&mut fabric, Call::decode_outcome(basis.0).unwrap()));
 }
 
+/// Has each copy of a chunk rot, and a read meet that.
+fn lose(fabric: &mut Fabric, lost: &[u8]) {
+    for disk in &mut fabric.disks {
+        let find = |file: &[u8]| file.windows(lost.len()).position(|it| it == lost);
+        let found = disk.files().find_map(|(name, file)| Some((name.clone(), find(file)?)));
+        found.into_iter().for_each(|(name, at)| disk.flip(&name, at + 20));
+    }
+    assert!(run(fabric, Operation::GetHeld(Hash::of(lost))).is_err());
+}
+
+/// Commits so many files, of which it stores those from `first` on. Gives how often holders were
+/// asked to pin a chunk by that commit, unless it is refused.
+fn commit_files(fabric: &mut Fabric, first: u8, count: u8) -> Option<u64> {
+    let (mut files, mut chunks) = (Files::cut(Cuts::STANDARD), Chunks(Vec::new()));
+    (0..count).for_each(|it| files.file(format!("{it:03}"), vec![it; 5000]).unwrap());
+    let root = files.write_to(&mut chunks).unwrap();
+    let draft = call(fabric, Catalog::of("obs").begin("obs".into()));
+    for chunk in chunks.0.iter().filter(|it| it.len() != 5000 || it[0] >= first) {
+        run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
+    }
+    let pins = |it: &Fabric| -> u64 {
+        it.peers.iter().flatten().map(|peer| peer.status(it.now()).counters.chunk_puts).sum()
+    };
+    let (before, commit) = (pins(fabric), Catalog::of("obs").commit(Commit::of(draft, root)));
+    let made = run(fabric, commit.into_operation().unwrap());
+    Call::<Version>::decode_outcome(made).ok().map(|_| pins(fabric) - before)
+}
+
+#[test]
+fn a_commit_asks_only_about_its_change_until_a_peer_has_had_a_mishap() {
+    let mishaps: [fn(&mut Fabric); 4] = [
+        |fabric| lose(fabric, &[7; 5000]),
+        |fabric| order(fabric, Order::TakeDown(Hash::of(&[7; 5000]))),
+        |fabric| {
+            let pin = peer(fabric, 0).view().unwrap().pins().next().unwrap().0;
+            order(fabric, Order::DropPin { pin, fence: None });
+        },
+        |fabric| {
+            fabric.start(1);
+            fabric.wait(30);
+        },
+    ];
+    for (number, mishap) in mishaps.into_iter().enumerate() {
+        let mut fabric = fabric();
+        assert!(commit_files(&mut fabric, 0, 100) > Some(200));
+        assert!(commit_files(&mut fabric, 100, 101).unwrap() < 20);
+        fabric.wait(5);
+        let draft = call(&mut fabric, Catalog::of("obs").begin("obs".into()));
+        let vouches = |it: &mut Fabric| call(it, Catalog::of("obs").vouches(draft.clone()));
+        assert!(vouches(&mut fabric));
+        mishap(&mut fabric);
+        if number == 2 {
+            let root = call(&mut fabric, Catalog::of("obs").resolve("obs".into(), None));
+            let again = Catalog::of("obs").commit(Commit::of(draft, root.unwrap().version.root));
+            let made = run(&mut fabric, again.into_operation().unwrap());
+            assert!(Call::<Version>::decode_outcome(made).is_err());
+            continue;
+        }
+        assert!(!vouches(&mut fabric), "mishap {number}");
+        let asked = commit_files(&mut fabric, 101, 102);
+        assert!(
+            if number == 3 { asked > Some(200) } else { asked.is_none() },
+            "{number}: {asked:?}"
+        );
+    }
+}
+
 /// Of two versions, one loses a chunk, and the other, which has this `number`, is then retired.
 fn retire_beside_a_loss(number: u8, lost: usize) -> (Fabric, Hash, Bytes) {
     let mut fabric = fabric();
@@ -95,12 +164,7 @@ fn retire_beside_a_loss(number: u8, lost: usize) -> (Fabric, Hash, Bytes) {
     let retired = Hash::of(&versions[usize::from(number - 1)][0]);
     let lost = versions[usize::from(2 - number)][lost].clone();
     fabric.wait(5);
-    for disk in &mut fabric.disks {
-        let find = |file: &[u8]| file.windows(lost.len()).position(|it| *it == lost);
-        let found = disk.files().find_map(|(name, file)| Some((name.clone(), find(file)?)));
-        found.into_iter().for_each(|(name, at)| disk.flip(&name, at + 20));
-    }
-    assert!(run(&mut fabric, Operation::GetHeld(Hash::of(&lost))).is_err());
+    lose(&mut fabric, &lost);
     fabric.wait(20);
     call(&mut fabric, Catalog::of("obs").retire("obs".into(), number.into(), None));
     fabric.wait(60);

@@ -40,6 +40,7 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn on_damaged(&mut self, now: Time, number: u32, damage: Damage) {
+        self.accidents += 1;
         let Some(segment) = self.holdings.counts.segments.get_mut(&number) else { return };
         segment.is_condemned |= damage == Damage::Exposed;
         if damage != Damage::Unreadable || matches!(segment.finalising, Finalising::Due(_)) {

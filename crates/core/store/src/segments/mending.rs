@@ -148,6 +148,7 @@ impl<T> Segments<T> {
             cx.mark("index-is-mended");
             cx.warn("a part of the index of chunks is bad or gone; making it again".into());
         }
+        self.accidents += 1;
         let mending = self.mending.get_or_insert_default();
         // The records that it has gathered for these may be older than what has now been lost.
         if mending.shards.first_key_value().is_some_and(|(first, _)| lost.contains(first)) {

@@ -264,6 +264,8 @@ pub struct Segments<T> {
     unreadable: Unreadable,
     slow_reads: u64,
     rotten: u64,
+    /// How often a file has been found damaged or gone.
+    accidents: u64,
     /// Whether a body that the start did not count as held has turned out to be gone.
     has_torn_body: bool,
     /// Such bodies, until it is known how far the last process left its last segment durable.
@@ -316,6 +318,7 @@ impl<T> Segments<T> {
             unreadable: Unreadable::default(),
             slow_reads: 0,
             rotten: 0,
+            accidents: 0,
             has_torn_body: false,
             torn_bodies: Vec::new(),
             left_durable: None,
@@ -423,6 +426,11 @@ impl<T> Segments<T> {
     /// Whether this process has found any body to be bad, unreadable or gone.
     pub fn has_lost_bodies(&self) -> bool {
         self.rotten > 0 || self.has_torn_body
+    }
+
+    /// Rises whenever this process finds something bad, unreadable or gone.
+    pub fn mishaps(&self) -> u64 {
+        self.rotten + self.accidents + u64::from(self.has_torn_body)
     }
 
     /// How far the open segment is durable.

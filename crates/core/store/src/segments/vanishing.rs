@@ -33,6 +33,7 @@ impl<T> Segments<T> {
             return;
         }
         cx.mark("segment-vanished");
+        self.accidents += 1;
         if gone.contains(&self.writer.segment) {
             self.writer.abandon();
         }
