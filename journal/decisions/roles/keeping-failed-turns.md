@@ -25,6 +25,7 @@ A role may have 1 GiB, so a failure keeps only the spans of keys that its turn r
 ## Which
 
 A ring of the last 16 fails as the old memory did: one common rejection fills it in a second. Failures are alike if method, class and first three plain words are, and of those the first and the latest stay. A method writes at most four of a class in a minute. In a test, three rare failures outlast 40,000 common ones, half of which begin with data.
+At first any repeat could give way, and since the list is also what limits the rate, that test wrote eight a minute in place of five. Now one of the last minute gives way only to a worse class.
 A rare rejection is still lost if it begins as a common one does, or if its own method's errors begin with data.
 
 The share of a peer's memory is checked only by owners, so a peer that owns nothing may hold more. Failures end at the role's next start or failure after 30 days. A timer would have kept idle roles awake.

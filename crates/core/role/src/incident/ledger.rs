@@ -100,7 +100,7 @@ impl<'a> Ledger<'a> {
         let mut is_first = true;
         self.kept.retain(|it| !it.is_like(&new) || core::mem::take(&mut is_first));
         while self.kept.len() >= MOST || self.bytes() + new.bytes > most_bytes {
-            let Some(least) = self.least_needed(new.class) else { return false };
+            let Some(least) = self.least_needed(&new) else { return false };
             self.kept.remove(least);
         }
         self.last_number += 1;
@@ -108,15 +108,19 @@ impl<'a> Ledger<'a> {
         true
     }
 
-    /// A repeat, or else the oldest of the mildest class and the method with the most.
-    fn least_needed(&self, worst: Class) -> Option<usize> {
+    /// A repeat, or else the oldest of the mildest class and the method with the most. One of the
+    /// last minute gives way only to a worse one, or [`Ledger::is_news`] would have no memory.
+    fn least_needed(&self, new: &Summary) -> Option<usize> {
         let rank = |&(at, it): &(usize, &Summary)| {
             let is_repeat = self.kept[..at].iter().any(|earlier| earlier.is_like(it));
             let kin = self.kept.iter().filter(|other| other.is_kin(it)).count();
             (!is_repeat, it.class, core::cmp::Reverse(kin))
         };
-        let all = self.kept.iter().enumerate();
-        all.filter(|it| it.1.class <= worst || !rank(it).0).min_by_key(rank).map(|it| it.0)
+        let may_go = |it: &(usize, &Summary)| {
+            let has_rested = it.1.wall_ms.abs_diff(new.wall_ms) >= REST_MS;
+            it.1.class < new.class || has_rested && (it.1.class == new.class || !rank(it).0)
+        };
+        self.kept.iter().enumerate().filter(may_go).min_by_key(rank).map(|it| it.0)
     }
 }
 
