@@ -16,10 +16,11 @@ use selvedge_types::{Bytes, Hash, SmolStr};
 use serde::Deserialize;
 use tokio::net::TcpStream;
 
-/// A native client that has its first view.
+/// A native client that has its first view. It keeps no chunks, or the peers would serve no reads.
 pub async fn client(folder: &Folder) -> Result<Client> {
     let seeds = folder.seeds(folder.fabric.peers);
-    Client::connect(Options::new(folder.authority.client(Access::Write), seeds)).await
+    let options = Options::new(folder.authority.client(Access::Write), seeds);
+    Client::connect(Options { cache_bytes: 0, ..options }).await
 }
 
 /// One caller's way in.
