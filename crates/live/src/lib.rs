@@ -26,7 +26,7 @@ pub use boot_record::erase_boot_record;
 pub use build::build;
 pub use folder::{Replaced, fabric_of_folder, found_folder};
 pub use host::{Host, PeerHandle, Removed, Running, Settings, StartsOver, check_size, start};
-pub use memory::available_memory;
+pub use memory::{available_memory, with_huge_pages};
 pub use records::{Happened, Record, read_records};
 pub use restored::{mark_for_take_over, mark_restored};
 pub use selvedge_links::{

@@ -1,6 +1,7 @@
 //! How much memory the process may use.
 
 use rustix::process::{Resource, getrlimit};
+use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 use std::path::Path;
 
 /// The least of the machine's memory, the process's limits, and those of its control groups.
@@ -38,6 +39,16 @@ fn group_limit(root: &Path, groups: &str) -> Option<u64> {
         paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
     });
     limits.min()
+}
+
+/// A peer's process turns huge pages off to keep its heap small. One that `touch` maps stays.
+pub fn with_huge_pages(touch: impl FnOnce()) {
+    let lifted = transparent_huge_pages_are_disabled() == Ok(true)
+        && disable_transparent_huge_pages(false).is_ok();
+    touch();
+    if lifted {
+        let _ = disable_transparent_huge_pages(true);
+    }
 }
 
 #[cfg(test)]

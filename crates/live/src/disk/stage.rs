@@ -1,7 +1,7 @@
 //! The memory from which appends go straight to the disk.
 
+use crate::with_huge_pages;
 use memmap2::{Advice, MmapMut};
-use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 use std::io::{self, IoSlice};
 
 /// The most that one direct write takes, and the size of a huge page.
@@ -36,15 +36,5 @@ impl Stage {
             filled += taken;
         }
         stage
-    }
-}
-
-/// A peer's process turns huge pages off to keep its heap small. One that `touch` maps stays.
-fn with_huge_pages(touch: impl FnOnce()) {
-    let lifted = transparent_huge_pages_are_disabled() == Ok(true)
-        && disable_transparent_huge_pages(false).is_ok();
-    touch();
-    if lifted {
-        let _ = disable_transparent_huge_pages(true);
     }
 }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod growth;
+mod heap;
 mod options;
 mod terms;
 mod volume;
@@ -220,6 +221,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     ensure_sole_process(&settings).await?;
     let Running { handle, mut task } = selvedge_live::start(settings)?;
+    heap::tend(memory_bytes)?;
     tokio::spawn(addresses.follow(handle.clone(), selvedge_live::Alarm::new()?));
     let (tokens, accepted) = tokio::sync::watch::channel(credentials.tokens.clone());
     if let Some(file) = options.credentials.clone() {
