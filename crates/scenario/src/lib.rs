@@ -33,8 +33,8 @@ pub use load::{
 };
 pub use placement::{Placement, PlacementLog};
 pub use report::{
-    Cost, Goodput, Hosts, KindReport, MostFailed, Outcomes, OverloadFigures, PhaseFigures, Report,
-    WorkloadFigures,
+    Cost, Goodput, Hosts, KindReport, Laggard, MostFailed, Outcomes, OverloadFigures, PhaseFigures,
+    Report, Slowest, WorkloadFigures,
 };
 pub use topology::{Topology, peer_index, peer_name, role_id, role_index, site_name};
 

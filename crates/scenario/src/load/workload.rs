@@ -75,7 +75,7 @@ pub struct Workload {
     pub(super) stretches: Vec<Stretch>,
     /// Each preloaded chunk's hash and size. Its number is its index.
     pub(super) catalogue: Vec<(Hash, u32)>,
-    pub(super) roles: Vec<RoleId>,
+    pub(crate) roles: Vec<RoleId>,
 }
 
 impl Workload {

@@ -5,6 +5,7 @@ mod culprits;
 mod goodput;
 mod latency;
 mod overload;
+mod slowest;
 mod table;
 
 pub use cost::Cost;
@@ -12,6 +13,7 @@ pub use culprits::MostFailed;
 pub use goodput::{Goodput, Outcomes, PhaseFigures};
 pub use latency::KindReport;
 pub use overload::OverloadFigures;
+pub use slowest::{Laggard, Slowest};
 
 use crate::check::{Spans, Verdict};
 use crate::faults::Conditions;
@@ -76,6 +78,7 @@ pub struct Report {
     /// How many requests failed for each cause, the stranded included.
     pub failure_causes: BTreeMap<String, u64>,
     pub most_failed: MostFailed,
+    pub slowest: Slowest,
     pub storm_p99_ms: Option<f64>,
     pub storm_p999_ms: Option<f64>,
     /// The second of the load whose requests of one kind had the highest p99, and that p99.
@@ -206,6 +209,7 @@ impl Report {
         let mut by_size = BTreeMap::<u32, Sample>::new();
         let mut goodput = goodput::Tally::new(workload.scenario(), seconds);
         let (mut longest_lag_us, mut failures) = (0, culprits::Tally::default());
+        let mut slowest = slowest::Tally::default();
         for record in &evidence.records {
             for request in &record.requests {
                 let (kind, due) = (request.kind as usize, request.due);
@@ -219,6 +223,7 @@ impl Report {
                 }
                 all[kind].add(request);
                 failures.add(record, request);
+                slowest.add(record, request);
                 goodput.add(due - start, request);
                 if matches!(request.kind, Kind::ChunkGet | Kind::ChunkPut) {
                     by_size.entry(request.key).or_default().add(request);
@@ -256,6 +261,7 @@ impl Report {
             .max_by(|a, b| a.1.total_cmp(&b.1).then(b.0.cmp(&a.0)))
             .unzip();
         (self.goodput, self.most_failed) = (goodput.finish(), failures.finish());
+        self.slowest = slowest.finish(workload);
         self.longest_send_lag_ms = f64::from(longest_lag_us) / 1e3;
     }
 

@@ -254,7 +254,7 @@ impl Runner<'_> {
     fn cut(&mut self, cut: &selvedge_scenario::Cut) {
         let net = &mut self.world.shared.net;
         let place = |node: u32| match node.checked_sub(net.peers) {
-            Some(site) => Place::Clients(site as usize),
+            Some(_) => Place::Clients(net.host(node).site as usize),
             None => Place::Peer(node as usize),
         };
         let places = || (0..net.hosts.len() as u32).map(place);

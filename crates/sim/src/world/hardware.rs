@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 /// The use of the cores is recorded in steps of this length.
 const USAGE_STEP: Nanos = 100 * MILLISECOND;
 
-/// The CPU time of the batches that began in each step.
+/// The CPU time of the batches that began in each step, or a count of what happened in it.
 #[derive(Default)]
 pub struct Usage(Vec<Nanos>);
 
@@ -42,6 +42,7 @@ pub struct Hardware {
     pub disk_free_at: Nanos,
     pub intake: Intake,
     pub usage: Usage,
+    pub packets: Usage,
 }
 
 impl Hardware {
@@ -55,6 +56,7 @@ impl Hardware {
             disk_free_at: 0,
             intake: Intake::default(),
             usage: Usage::default(),
+            packets: Usage::default(),
         }
     }
 

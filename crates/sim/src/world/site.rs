@@ -89,7 +89,7 @@ pub struct Local {
     pub out: Outputs,
     pub marks_hit: Vec<&'static str>,
     pub exit: Option<Event>,
-    pub outcomes: Vec<(OpId, Outcome)>,
+    pub outcomes: Vec<(NodeId, OpId, Outcome)>,
 }
 
 impl Local {
@@ -150,10 +150,11 @@ impl Local {
 /// Aligned, so that neighbours on different threads share no cache line.
 #[repr(align(128))]
 pub struct Site {
-    /// Its peers, and last its client. A large site has only the client, and its shards the peers.
+    /// Its peers, and last its clients. A large site has only a client, and its shards the peers.
     pub nodes: Vec<Node>,
     pub local: Local,
-    pub users: Users,
+    /// Those of each client. The first client is the whole site's.
+    pub users: Vec<Users>,
     /// From other sites, not yet in the queue.
     pub inbox: Vec<MailIndex>,
     /// When its next event is due, the inbox included.
@@ -244,11 +245,10 @@ impl Site {
         WARMED_TOGETHER - 1
     }
 
-    /// Lets the users take their outcomes and submit what is due.
-    pub fn serve_users(&mut self, shared: &Shared) {
-        if let Some(client) = self.nodes.last_mut() {
-            self.users.act(client, &mut self.local, shared);
-        }
+    /// Lets the users of the site's `nth` client take their outcomes and submit what is due.
+    pub fn serve_users(&mut self, shared: &Shared, nth: usize) {
+        let place = self.nodes.len() - self.users.len() + nth;
+        self.users[nth].act(&mut self.nodes[place], &mut self.local, shared);
     }
 
     /// Runs whoever has waited longest for a core of the host of `neighbour`.
@@ -275,8 +275,10 @@ impl Site {
         } else if node.boot == packet.boot {
             node.happen(&mut self.local, shared, packet.happening);
         }
-        if for_users || !self.local.outcomes.is_empty() {
-            self.serve_users(shared);
+        let mut due = for_users.then_some(packet.to);
+        while let Some(client) = due.take().or(self.local.outcomes.first().map(|it| it.0)) {
+            let place = shared.net.host(client).place as usize;
+            self.serve_users(shared, place + self.users.len() - self.nodes.len());
         }
     }
 }
