@@ -69,6 +69,7 @@ impl<'a> Need<'a> {
             RequestKind::Put { fence: Some(_), .. }
             | RequestKind::Call { id: CallId::Message { .. }, .. }
             | RequestKind::Gather { id: Some(CallId::Message { .. }), .. }
+            | RequestKind::Batch { .. }
             | RequestKind::SetAside(_) => PEER,
             RequestKind::Order(order) if order.fence().is_some() => PEER,
             RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }) => {

@@ -126,6 +126,7 @@ impl Admission {
             | RequestKind::Query { .. } => priority >= self.shed_below(),
             // These cost no more than a refusal, or are how an operator deals with the overload.
             RequestKind::Witness(_)
+            | RequestKind::Batch { .. }
             | RequestKind::AwaitCached(_)
             | RequestKind::Progress { .. }
             | RequestKind::Rotten(_)

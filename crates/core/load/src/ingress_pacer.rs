@@ -2,8 +2,7 @@
 //!
 //! A machine pays for a packet before the peer can refuse what is in it, and pays little more for
 //! one with several requests. So the peer publishes a send interval on every frame, and each caller
-//! leaves that much time between its packets. Those who ask one role often turn to gatherers
-//! instead, and the least interval then stays for as long as they are needed.
+//! leaves that much time between its packets. A hot role's callers turn to gatherers instead.
 
 use crate::delay_probe::DelayProbe;
 use arrayvec::ArrayVec;
@@ -41,21 +40,9 @@ const MOST_CLEAR: u32 = 400;
 /// Near the longest, a period adds one part in this many of what is left.
 const APPROACH_PARTS: u32 = 32;
 
-/// So many packets from gatherers in one period show that a role is still hot, for a while.
-const GATHERED_PACKETS: u32 = 8;
-/// So many of their requests show that it would drown some machine, though this one is not late.
-const GATHERED_FLOOD: u32 = 100;
-const GATHERED_FOR: Duration = Duration::from_secs(1);
-
 /// Decides how far apart callers should send to this peer.
 #[derive(Default)]
 pub struct IngressPacer {
-    /// The last gatherer, and how often in this period that has changed.
-    gatherer: Option<Endpoint>,
-    gathered_packets: u32,
-    gathered_requests: u32,
-    /// The periods for which gatherers still count as busy.
-    gathered_periods: u32,
     /// The last callers, oldest first.
     callers: ArrayVec<Endpoint, FEW>,
     /// The requests of this period whose callers were not among those.
@@ -91,21 +78,17 @@ impl IngressPacer {
         if self.interval == LONGEST_SEND_INTERVAL { self.delay } else { Duration::ZERO }
     }
 
-    /// Counts a request.
-    pub fn on_request(&mut self, from: Endpoint) {
-        if !self.callers.iter().rev().any(|&caller| caller == from) {
+    /// Counts a request, and says whether its caller is not among the last few.
+    pub fn on_request(&mut self, from: Endpoint) -> bool {
+        let is_stranger = !self.callers.iter().rev().any(|&caller| caller == from);
+        if is_stranger {
             self.packets += 1;
             if self.callers.is_full() {
                 self.callers.remove(0);
             }
             self.callers.push(from);
         }
-    }
-
-    /// The request was a gatherer's.
-    pub fn on_gathered(&mut self, from: Endpoint) {
-        self.gathered_packets += u32::from(self.gatherer.replace(from) != Some(from));
-        self.gathered_requests += 1;
+        is_stranger
     }
 
     /// Notes how long a frame waited to be handled.
@@ -120,13 +103,6 @@ impl IngressPacer {
         let span = arrived - core::mem::replace(&mut self.first_arrived, arrived);
         self.is_crowded = packets > FEW as u32 && HARMLESS_SPACING * packets > span;
         self.began = cx.now;
-        let gathered_requests = core::mem::take(&mut self.gathered_requests);
-        if core::mem::take(&mut self.gathered_packets) >= GATHERED_PACKETS {
-            self.gathered_periods = (GATHERED_FOR.as_millis() / PERIOD.as_millis()) as u32;
-            if gathered_requests >= GATHERED_FLOOD && passed < 2 * PERIOD {
-                self.interval = self.interval.max(LEAST_INTERVAL);
-            }
-        }
         if cx.rare("crowd-without-cause") {
             (self.is_crowded, self.interval) =
                 (true, cx.rng.between(Duration::ZERO, 3 * LEAST_INTERVAL));
@@ -145,7 +121,6 @@ impl IngressPacer {
 
     fn adjust(&mut self, delay: Duration, periods: u32) {
         let before = core::mem::replace(&mut self.delay, delay);
-        self.gathered_periods = self.gathered_periods.saturating_sub(periods);
         let lasting = delay.min(before);
         if self.is_crowded && lasting > LONGEST_DELAY {
             self.clear = 0;
@@ -158,9 +133,6 @@ impl IngressPacer {
                 self.interval = (self.interval + step * periods.min(8))
                     .clamp(lasting.min(LONGEST_LEAP), LONGEST_SEND_INTERVAL);
             }
-        } else if self.gathered_periods > 0 && !self.interval.is_zero() {
-            // The interval was for callers that have since left, and would be back without one.
-            self.interval = (self.interval - self.interval / 8).max(LEAST_INTERVAL);
         } else {
             // Slowly while the crowd lasts, since a machine tips over soon after it is first late.
             let most = if self.is_crowded { MOST_CLEAR_IN_CROWD } else { MOST_CLEAR };
@@ -201,7 +173,7 @@ mod tests {
         let packets = |callers| {
             let mut ingress_pacer = IngressPacer::default();
             let caller = |number: u64| Endpoint::Client(selvedge_types::ClientId(number % callers));
-            (0..1000).for_each(|number| ingress_pacer.on_request(caller(number)));
+            (0..1000).for_each(|number| _ = ingress_pacer.on_request(caller(number)));
             ingress_pacer.packets
         };
         assert_eq!((packets(16), packets(100)), (16, 1000));

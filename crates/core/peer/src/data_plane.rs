@@ -283,6 +283,7 @@ impl DataPlane {
             RequestKind::Order(_)
             | RequestKind::SetAside(_)
             | RequestKind::Gather { .. }
+            | RequestKind::Batch { .. }
             | RequestKind::Ping
             | RequestKind::ConfirmView
             | RequestKind::Inspect(_) => {

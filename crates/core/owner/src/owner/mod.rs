@@ -44,6 +44,10 @@ pub use turns::Work;
 
 /// How often records are sent in the interval that callers leave between their packets.
 const BATCHES_PER_INTERVAL: u32 = 8;
+/// A peer with a hot role sends its records this far apart at least.
+const HOT_SPACING: Duration = Duration::from_millis(10);
+/// That role's batches all arrive within about this time.
+const COLLECTING: Duration = Duration::from_millis(3);
 
 /// The rest of the peer, as an owner needs it.
 pub struct OwnerCx<'a> {
@@ -116,6 +120,10 @@ pub struct Owners {
     timers: BTreeSet<(Time, RoleId)>,
     /// No records are sent before this.
     next_batch: Time,
+    /// Whether the records in hand wait for those of other gatherers.
+    is_collecting: bool,
+    /// Whether any role here is hot. The peer refreshes it before each flush.
+    pub has_hot_role: bool,
     wakeups: Wakeups,
     refusals: Refusals,
     shared: Shared,
@@ -142,7 +150,18 @@ impl Owners {
             tallies: Tallies::default(),
         };
         let (active, unborn, timers, wakeups, refusals) = Default::default();
-        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, refusals, shared }
+        Owners {
+            active,
+            acting: 0,
+            unborn,
+            timers,
+            next_batch: Time(0),
+            is_collecting: false,
+            has_hot_role: false,
+            wakeups,
+            refusals,
+            shared,
+        }
     }
 
     /// The role types of this build.
@@ -402,12 +421,20 @@ impl Owners {
     /// Sends the records that a batch of inputs has made.
     pub fn flush(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         self.take_wakeups(cx, ocx);
-        if self.shared.unsent.is_empty() || cx.now < self.next_batch {
+        if self.shared.unsent.is_empty() {
             return;
         }
+        if self.has_hot_role && !core::mem::replace(&mut self.is_collecting, true) {
+            self.next_batch = self.next_batch.max(cx.now + COLLECTING);
+        }
+        if cx.now < self.next_batch {
+            return;
+        }
+        self.is_collecting = false;
         // A crowded peer spares its replicas and itself packets, as its callers do.
-        self.next_batch = cx.now
-            + Duration::from_millis(cx.sender.send_interval_ms.into()) / BATCHES_PER_INTERVAL;
+        let spacing =
+            Duration::from_millis(cx.sender.send_interval_ms.into()) / BATCHES_PER_INTERVAL;
+        self.next_batch = cx.now + spacing.max(HOT_SPACING * self.has_hot_role.into());
         while let Some(role) = self.shared.unsent.pop() {
             self.with(cx, ocx, &role, Activation::replicate);
         }

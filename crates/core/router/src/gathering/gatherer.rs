@@ -4,14 +4,14 @@
 //! a refusal still means that the request changed nothing. An operation shares only work that began
 //! after it did: equal reads in one batch share a query, and a call is joined only by its own repeats.
 
-use super::choice::{batch_interval, count};
+use super::pace::Pace;
 use crate::health::{CUT_AFTER, Health};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::net::{Access, Endpoint, LONGEST_SEND_INTERVAL, Lane};
-use selvedge_types::operation::{Done, Invocation, Outcome};
+use selvedge_types::net::{Access, Endpoint, Lane};
+use selvedge_types::operation::{Done, Failure, Invocation, Outcome};
 use selvedge_types::request::{
-    Answer, CallId, Refusal, Request, RequestKind, Response, RoundTrips,
+    Answer, CallId, Heat, Refusal, Request, RequestKind, Response, RoundTrips,
 };
 use selvedge_types::{Cx, Duration, OpId, PeerId, RoleId, Table, Time, ViewVersion};
 use selvedge_view::View;
@@ -21,15 +21,19 @@ const MOST_WAITING: usize = 1 << 14;
 /// The most calls that a role's gatherers together have on their way. The owner's threshold shrinks
 /// it.
 const WINDOW: usize = 1 << 14;
+/// It is shared out among at least so many.
+const FEWEST_SHARERS: usize = 24;
 /// A call that has had no room in the window for this long is refused.
 const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A call that has had no answer in this time may have been lost, so a repeat of it is passed on.
 const CALL_LIFE: Duration = Duration::from_secs(3);
+/// The same, while other calls are answered in time.
+const LOST_AFTER: Duration = Duration::from_secs(1);
 /// Holders that are late in spite of their gatherers get this many batches in each of their send
 /// intervals.
 const BATCHES_PER_INTERVAL: u32 = 4;
-/// After so long without an answer, batches slow down and callers are told to be patient.
-const STALL: Duration = Duration::from_millis(250);
+/// The time between batches until the owner has named one.
+const FIRST_INTERVAL: Duration = Duration::from_millis(40);
 /// The most that the copies of one result may take. Further callers ask again.
 const COPIES_BYTES: usize = 32 << 20;
 const BUSY: Response = Response::Refused(Refusal::Busy { retry_after_ms: 50 });
@@ -82,6 +86,22 @@ pub struct Known<'a> {
 }
 
 impl Known<'_> {
+    fn heat(self, now: Time, role: &RoleId) -> Option<Heat> {
+        self.health.hot_roles.heat(now, role)
+    }
+
+    /// When the role's next batch leaves, after `least`. All its gatherers aim at the same moments by
+    /// the wall clock, so that the owner takes their batches in one round, and syncs once.
+    fn departure(self, cx: &Cx, role: &RoleId, least: Duration) -> Time {
+        let interval = self.heat(cx.now, role).map_or(FIRST_INTERVAL, |heat| heat.interval());
+        let site = self.view.owner(role).and_then(|owner| Some(self.view.member(owner)?.site));
+        let way = site.and_then(|site| self.health.round_trip(site)).unwrap_or_default() / 2;
+        let arrives =
+            (cx.wall_ms + (least + way).as_millis() as u64).wrapping_add(role.point() >> 8);
+        let interval = interval.as_millis() as u64;
+        cx.now + least + Duration::from_millis(interval - arrives % interval)
+    }
+
     /// The longest interval that the role's holders have asked for.
     fn send_interval(self, now: Time, role: &RoleId) -> Duration {
         let holders = self.view.slot(role.slot(self.view.slot_count())).up;
@@ -107,8 +127,21 @@ struct Role {
     /// The calls on their way, by the ids that they were given here.
     sent: Table<Work, u64>,
     expiries: VecDeque<(Time, u64)>,
-    /// When the first batch left since the last answer.
-    unanswered: Option<Time>,
+    /// How many requests have come since the last batch.
+    taken: u32,
+    /// How many queries are under way.
+    reading: usize,
+    call_pace: Pace,
+    read_pace: Pace,
+}
+
+impl Role {
+    /// The call `id` is no longer on its way. A repeat of it may be.
+    fn forget(&mut self, work: &Work, id: u64) {
+        if self.sent.get(work) == Some(&id) {
+            self.sent.remove(work);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -116,8 +149,8 @@ pub struct Gatherer {
     /// Each of these has one entry in `departures`.
     roles: Table<RoleId, Role>,
     departures: BTreeMap<Time, Vec<RoleId>>,
-    /// The work that has left, and those who wait for it.
-    passed: Table<u64, (Work, Vec<Caller>)>,
+    /// The work that has left, those who wait for it, and when it left.
+    passed: Table<u64, (Work, Vec<Caller>, Time)>,
     waiting: usize,
 }
 
@@ -131,10 +164,13 @@ impl Gatherer {
         }
         self.waiting += 1;
         let role = self.roles.entry(name.clone()).or_insert_with(|| {
-            self.departures.entry(cx.now).or_default().push(name.clone());
+            let departure = known.departure(cx, &name, Duration::ZERO);
+            self.departures.entry(departure).or_default().push(name.clone());
             Role::default()
         });
-        if let Some(idle) = role.unanswered.map(|since| cx.now - since).filter(|&it| it > STALL) {
+        role.taken = role.taken.saturating_add(1);
+        let lateness = if id.is_some() { role.call_pace } else { role.read_pace }.lateness(cx.now);
+        if let Some(idle) = lateness {
             caller.answer(
                 cx,
                 Response::Coming { idle_ms: idle.as_millis().try_into().unwrap_or(u16::MAX) },
@@ -143,14 +179,15 @@ impl Gatherer {
         let work = (invocation, id.map(|id| (id, from, op.number())), behalf);
         let running = match work.1 {
             Some(_) if role.owner == known.view.owner(&name) => {
-                role.sent.get(&work).and_then(|id| self.passed.get_mut(id))
+                let running = role.sent.get(&work).and_then(|id| self.passed.get_mut(id));
+                running.filter(|(.., left)| lateness.is_some() || cx.now - *left < LOST_AFTER)
             }
             None if cx.bug("gatherer-joins-running-read") => {
-                self.passed.values_mut().find(|(running, _)| *running == work)
+                self.passed.values_mut().find(|(running, ..)| *running == work)
             }
             _ => None,
         };
-        if let Some((_, callers)) = running {
+        if let Some((_, callers, _)) = running {
             return callers.push(caller);
         }
         let callers = role.callers.entry(work.clone()).or_default();
@@ -175,24 +212,36 @@ impl Gatherer {
             for name in due.remove() {
                 let Some(mut role) = self.roles.remove(&name) else { continue };
                 self.expire(cx, known.view.owner(&name), &mut role);
-                if role.callers.is_empty() && role.sent.is_empty() {
+                if role.callers.is_empty() && role.sent.is_empty() && role.reading == 0 {
                     continue;
                 }
-                let silence = cx.now - *role.unanswered.get_or_insert(cx.now);
-                self.send_calls(cx, known, &mut role, &mut new_id);
-                for work in role.reads.drain(..) {
-                    let (id, callers) = (new_id().0, role.callers.remove(&work));
-                    departed.reads.push(Read { id, invocation: work.0.clone(), behalf: work.2 });
-                    self.passed.insert(id, (work, callers.unwrap_or_default()));
+                if role.call_pace.is_due(cx.now) {
+                    self.send_calls(cx, known, &name, &mut role, &mut new_id);
                 }
+                if !role.reads.is_empty() && role.read_pace.is_due(cx.now) {
+                    role.read_pace.on_left(cx.now);
+                    role.reading += role.reads.len();
+                    for work in role.reads.drain(..) {
+                        let (id, callers) = (new_id().0, role.callers.remove(&work));
+                        departed.reads.push(Read {
+                            id,
+                            invocation: work.0.clone(),
+                            behalf: work.2,
+                        });
+                        self.passed.insert(id, (work, callers.unwrap_or_default(), cx.now));
+                    }
+                }
+                let silence = role.call_pace.silence(cx.now);
                 let interval = known.send_interval(cx.now, &name);
                 departed
                     .unanswered
                     .extend(role.owner.filter(|_| silence > CUT_AFTER + 4 * interval));
-                let wait = batch_interval(known.view)
-                    .max(interval / BATCHES_PER_INTERVAL)
-                    .max(silence.saturating_sub(STALL).min(LONGEST_SEND_INTERVAL));
-                self.departures.entry(cx.now + wait).or_default().push(name.clone());
+                let usual = known.heat(cx.now, &name).map_or(FIRST_INTERVAL, |it| it.interval());
+                let wait = interval / BATCHES_PER_INTERVAL;
+                // A clock that is read a little early must not make two batches of one.
+                let departure =
+                    known.departure(cx, &name, wait.saturating_sub(usual).max(usual / 4));
+                self.departures.entry(departure).or_default().push(name.clone());
                 self.roles.insert(name, role);
             }
         }
@@ -202,10 +251,12 @@ impl Gatherer {
     /// Gives up the calls that have waited too long, or that went to an earlier owner.
     fn expire(&mut self, cx: &mut Cx, owner: Option<PeerId>, role: &mut Role) {
         let has_moved = core::mem::replace(&mut role.owner, owner) != owner;
-        role.unanswered.take_if(|_| has_moved);
+        if has_moved {
+            (role.call_pace, role.read_pace) = Default::default();
+        }
         while let Some((_, id)) = role.expiries.pop_front_if(|(at, _)| has_moved || *at <= cx.now) {
-            if let Some((work, callers)) = self.passed.remove(&id) {
-                role.sent.remove(&work);
+            if let Some((work, callers, _)) = self.passed.remove(&id) {
+                role.forget(&work, id);
                 self.waiting -= callers.len();
             }
         }
@@ -220,15 +271,24 @@ impl Gatherer {
     fn send_calls(
         &mut self,
         cx: &mut Cx,
-        Known { view, health }: Known,
+        known: Known,
+        name: &RoleId,
         role: &mut Role,
         mut new_id: impl FnMut() -> (u64, OpId),
     ) {
+        let Known { view, health } = known;
         let Some((owner, to)) = role.owner.and_then(|it| Some((it, view.endpoint(it)?))) else {
             return;
         };
+        let heat = known.heat(cx.now, name).unwrap_or(Heat::none(name.point()));
+        let requests = core::mem::take(&mut role.taken);
+        if requests > 0 {
+            let kind = RequestKind::Batch { role: name.clone(), requests, heat };
+            cx.send(to, Lane::Data, &Request::new(new_id().1, kind));
+        }
+        let gatherers = usize::from(heat.gatherers).max(FEWEST_SHARERS);
         let admitted = usize::from(u16::MAX - health.shed_below(cx.now, owner));
-        let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
+        let window = (WINDOW / gatherers * admitted).div_ceil(u16::MAX.into()).max(1);
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
             let ((key, op), (invocation, Some((id, ..)), behalf)) = (new_id(), work.clone()) else {
                 continue;
@@ -241,28 +301,35 @@ impl Gatherer {
                 ..Request::new(op, kind)
             };
             cx.send(to, Lane::Data, &request);
+            role.call_pace.on_left(cx.now);
             role.sent.insert(work.clone(), key);
             role.expiries.push_back((cx.now + CALL_LIFE, key));
             let callers = role.callers.remove(&work).unwrap_or_default();
-            self.passed.insert(key, (work, callers));
+            self.passed.insert(key, (work, callers, cx.now));
         }
     }
 
-    /// Passes back what was said to the call or query `id`.
-    pub fn on_said(&mut self, cx: &mut Cx, known: Known, id: u64, response: Response) {
-        let Some((work, callers)) = self.passed.remove(&id) else { return };
+    /// Passes back what the owner has said to the call `id`.
+    pub fn on_said(&mut self, cx: &mut Cx, id: u64, response: Response) {
+        // A query's late answers come here too.
+        if self.passed.get(&id).is_some_and(|(work, ..)| work.1.is_some()) {
+            self.pass_back(cx, id, response, false);
+        }
+    }
+
+    fn pass_back(&mut self, cx: &mut Cx, id: u64, response: Response, was_polled: bool) {
+        let Some((work, callers, left)) = self.passed.remove(&id) else { return };
         self.waiting -= callers.len();
         if let Some(role) = self.roles.get_mut(&work.0.role) {
-            role.sent.remove(&work);
-            role.unanswered = None;
+            role.forget(&work, id);
+            role.reading -= usize::from(work.1.is_none());
+            let pace = if work.1.is_some() { &mut role.call_pace } else { &mut role.read_pace };
+            pace.on_answer(cx.now - left, was_polled);
         }
         let most = COPIES_BYTES / response.result_bytes().max(1);
         let unserved = if work.1.is_some() { Response::Deposed } else { BUSY };
         let response = match response {
-            Response::Reply { generation, result } => {
-                let is_hot = !known.send_interval(cx.now, &work.0.role).is_zero();
-                Response::Gathered { generation, result, is_hot }
-            }
+            Response::Reply { generation, result } => Response::Gathered { generation, result },
             refused @ Response::Refused(_) => refused,
             _ => Response::Deposed,
         };
@@ -271,13 +338,17 @@ impl Gatherer {
         }
     }
 
-    /// A reader whose query has failed here learns why by asking for itself.
-    pub fn on_read(&mut self, cx: &mut Cx, known: Known, id: u64, outcome: Outcome) {
+    /// Passes back the outcome of the query `id`. If no wait can help, its readers learn why by asking
+    /// for themselves.
+    pub fn on_read(&mut self, cx: &mut Cx, id: u64, outcome: Outcome, was_polled: bool) {
         let response = match outcome {
             Ok(Done::Reply { generation, result }) => Response::Reply { generation, result },
+            Err(Failure::Refused { retry_after, .. }) if retry_after < Failure::OPERATOR_WAIT => {
+                BUSY
+            }
             _ => Response::Refused(Refusal::Misdirected),
         };
-        self.on_said(cx, known, id, response);
+        self.pass_back(cx, id, response, was_polled);
     }
 
     pub fn deadline(&self) -> Time {

@@ -1,26 +1,21 @@
 //! A caller's record of the roles that it sends to gatherers.
 
 use super::choice::{Chooser, Pair, choose};
-use selvedge_types::{Duration, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion};
+use selvedge_types::request::Heat;
+use selvedge_types::{Cx, Duration, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion};
 use selvedge_view::View;
 
-/// A role is hot once this many of a caller's requests have found its holders overloaded.
-const STREAK: u8 = 3;
-/// It stays so for this long after the last sign of that.
-const MEMORY: Duration = Duration::from_secs(2);
-/// Or for this long after a gatherer has denied it, since the holders may not have noticed yet.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(300);
-/// Requests further apart than this are not counted together.
-const STREAK_INTERVAL: Duration = Duration::from_secs(1);
+/// Word of a role's heat holds for one to one and a half times this, so that callers who hear no
+/// more don't all turn to the owner at once.
+pub(super) const HEAT_LIFE: Duration = Duration::from_secs(50);
 /// The gatherers are chosen again this often, as the caller learns how far away they are.
-const CHOICE_LIFE: Duration = Duration::from_secs(1);
+const CHOICE_LIFE: Duration = Duration::from_secs(2);
+const MOST_ROLES: usize = 4096;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Role {
-    streak: u8,
-    /// The newest operation in the streak, and when it was counted.
-    newest: (u64, Time),
-    hot_until: Time,
+    heat: Heat,
+    until: Time,
     gatherers: Pair,
     /// The view in which they were chosen, and until when that stands.
     chosen: (ViewVersion, Time),
@@ -28,44 +23,29 @@ struct Role {
 
 #[derive(Clone, Debug, Default)]
 pub struct HotRoles {
-    roles: Table<RoleId, Role>,
-    next_sweep: Time,
+    /// By their points.
+    roles: Table<u64, Role>,
     /// Drawn by each caller, so that they choose different gatherers.
     pub salt: u64,
 }
 
 impl HotRoles {
-    /// Notes that operation `id` has found the role's holders overloaded.
-    pub fn on_overload(&mut self, now: Time, role: &RoleId, id: u64) {
-        let record = self.roles.entry(role.clone()).or_default();
-        let (newest, at) = record.newest;
-        if id > newest {
-            record.streak =
-                if now - at < STREAK_INTERVAL { record.streak.saturating_add(1) } else { 1 };
-            record.newest = (id, now);
-            if record.streak >= STREAK {
-                record.hot_until = now + MEMORY;
-            }
+    /// Takes an owner's word.
+    pub fn on_heat(&mut self, cx: &mut Cx, heat: Heat) {
+        self.roles.retain(|&role, it| cx.now < it.until && role != heat.role);
+        if heat.is_hot() && self.roles.len() < MOST_ROLES {
+            let until = cx.now + cx.rng.between(HEAT_LIFE, HEAT_LIFE * 3 / 2);
+            let (gatherers, chosen) = Default::default();
+            self.roles.insert(heat.role, Role { heat, until, gatherers, chosen });
         }
     }
 
-    /// A gatherer has said whether the role's holders need it.
-    pub fn on_word(&mut self, now: Time, role: &RoleId, is_hot: bool) {
-        if let Some(Role { hot_until, .. }) = self.roles.get_mut(role) {
-            *hot_until =
-                if is_hot { now + MEMORY } else { (*hot_until).min(now + BENEFIT_OF_DOUBT) };
-        }
-    }
-
-    pub fn is_hot(&mut self, now: Time, role: &RoleId) -> bool {
+    /// The role's heat, if it is hot.
+    pub fn heat(&self, now: Time, role: &RoleId) -> Option<Heat> {
         if self.roles.is_empty() {
-            return false;
+            return None;
         }
-        if now >= self.next_sweep {
-            self.next_sweep = now + MEMORY;
-            self.roles.retain(|_, it| now < it.hot_until.max(it.newest.1 + STREAK_INTERVAL));
-        }
-        self.roles.get(role).is_some_and(|record| now < record.hot_until)
+        self.roles.get(&role.point()).filter(|it| now < it.until).map(|it| it.heat)
     }
 
     /// The gatherers of a role that is hot.
@@ -77,9 +57,10 @@ impl HotRoles {
         config: &SlotConfig,
         chooser: Chooser<impl Fn(SiteId) -> Option<Duration>>,
     ) -> Pair {
-        let Some(record) = self.roles.get_mut(role) else { return Pair::new() };
+        let Some(record) = self.roles.get_mut(&role.point()) else { return Pair::new() };
         if record.chosen.0 != view.version() || now >= record.chosen.1 {
-            record.gatherers = choose(view, role, config, self.salt, chooser);
+            record.gatherers =
+                choose(view, view.owner(role), config, record.heat, self.salt, chooser);
             record.chosen = (view.version(), now + CHOICE_LIFE);
         }
         record.gatherers.clone()

@@ -1,13 +1,19 @@
-//! Gathering a hot role's callers, so that its holders' machines pay for few packets.
+//! Keeps a hot role's packets to a few hundred a second at each holder, whatever its callers.
 //!
-//! A caller gives its requests for such a role to a *gatherer*, a peer near it that is not one of
-//! the holders. That peer passes them on in batches, and the answers come back in batches too.
+//! The owner's [`Meter`] finds that a role is hot, and a [`Herald`] tells every peer and client. They
+//! then give their requests to *gatherers*, which pass them on in batches.
+//! `journal/decisions/network/hot-roles-by-rate.md` has the arguments.
 
 mod choice;
 mod gatherer;
+mod herald;
 mod hot_roles;
+mod meter;
+mod pace;
 
 pub(crate) use choice::{Chooser, Pair};
 pub use gatherer::Consignment;
 pub(crate) use gatherer::{Gatherer, Known, Read};
+pub(crate) use herald::Herald;
 pub(crate) use hot_roles::HotRoles;
+pub(crate) use meter::{Demand, Meter};

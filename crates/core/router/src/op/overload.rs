@@ -28,8 +28,6 @@ pub(crate) struct Precedence {
     pub held_until: Time,
     /// Whether any peer has answered that it is busy.
     pub met_busy: bool,
-    /// Whether it has been given to a gatherer.
-    pub is_consigned: bool,
     /// Whether it is for a gateway's client that asks little beside the others.
     pub is_modest: bool,
     /// Whether its caller has as many chunks waiting for lines as it may.

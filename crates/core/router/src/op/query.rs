@@ -33,6 +33,10 @@ impl Query {
         Query { invocation, reading: None, was_stale: false, poll: None, was_call: None }
     }
 
+    pub fn is_polling(&self) -> bool {
+        self.poll.is_some()
+    }
+
     /// The poll, if answers of this epoch count for it.
     pub fn poll_in(&mut self, epoch: ViewVersion) -> Option<&mut Poll> {
         self.poll.as_deref_mut().filter(|poll| poll.epoch == epoch)

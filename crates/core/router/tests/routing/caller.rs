@@ -3,7 +3,7 @@
 use selvedge_router::{Router, Tuning};
 use selvedge_types::net::{Sender, SocketAddr};
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::request::{Answer, Request, RequestKind, Response};
+use selvedge_types::request::{Answer, Heat, Reach, Request, RequestKind, Response};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::sync::Arc;
@@ -23,6 +23,8 @@ pub struct Caller {
     pub shed_below: u16,
     pub send_interval_ms: u16,
     pub delay_ms: u16,
+    /// The peer whose router it is.
+    pub me: Option<PeerId>,
     rng: Rng,
     out: Outputs,
 }
@@ -63,6 +65,7 @@ impl Caller {
             shed_below: 0,
             send_interval_ms: 0,
             delay_ms: 0,
+            me: None,
             rng,
             out: Outputs::default(),
         };
@@ -99,7 +102,7 @@ impl Caller {
 
     pub fn act(&mut self, act: impl FnOnce(&mut Router, &mut Cx)) {
         let (rng, out, probe) = (&mut self.rng, &mut self.out, &Probe::default());
-        let sender = Sender::default();
+        let sender = Sender { peer: self.me, ..Sender::default() };
         act(&mut self.router, &mut Cx { now: self.now, wall_ms: 1000, sender, rng, probe, out });
     }
 
@@ -140,9 +143,28 @@ impl Caller {
         sent.map(|sent| sent.frame.open().unwrap().message().unwrap()).collect()
     }
 
-    /// The requests since the last look, without pings.
+    /// Takes the words of heat that the router has sent, and drops all else.
+    pub fn heats(&mut self) -> Vec<(net::Endpoint, Heat, Reach)> {
+        let read = |sent: net::Outgoing| match sent.frame.open().unwrap().message() {
+            Ok(Answer { response: Response::Heat(heat, reach), .. }) => {
+                Some((sent.to, heat, reach))
+            }
+            _ => None,
+        };
+        self.out.sends.drain(..).filter_map(read).collect()
+    }
+
+    /// Gives the router another peer's word.
+    pub fn hear_of(&mut self, heat: Heat, reach: Reach) {
+        let (to, request) = (PeerId(0), Request::new(OpId(0), RequestKind::Ping));
+        self.answer(&Sent { to, request, body: Bytes::new() }, Response::Heat(heat, reach));
+    }
+
+    /// The requests since the last look, without pings and gatherers' counts.
     pub fn drain(&mut self) -> Vec<Sent> {
-        self.all_sent().into_iter().filter(|sent| sent.request.kind != RequestKind::Ping).collect()
+        let is_aside =
+            |it: &Sent| matches!(it.request.kind, RequestKind::Ping | RequestKind::Batch { .. });
+        self.all_sent().into_iter().filter(|sent| !is_aside(sent)).collect()
     }
 
     #[track_caller]

@@ -3,7 +3,7 @@ use crate::roles::call;
 use selvedge_router::Consignment;
 use selvedge_types::net::Endpoint;
 use selvedge_types::operation::{Done, Invocation};
-use selvedge_types::request::{Answer, CallId, Refusal, RequestKind, Response};
+use selvedge_types::request::{Answer, CallId, Heat, Reach, Refusal, RequestKind, Response};
 use selvedge_types::*;
 
 const GENERATION: Generation = Generation(4);
@@ -16,8 +16,8 @@ fn reply() -> Response {
     Response::Reply { generation: GENERATION, result: Ok(Bytes::new()) }
 }
 
-fn gathered(is_hot: bool) -> Response {
-    Response::Gathered { generation: GENERATION, result: Ok(Bytes::new()), is_hot }
+fn gathered() -> Response {
+    Response::Gathered { generation: GENERATION, result: Ok(Bytes::new()) }
 }
 
 /// Gives the router a client's request, as a peer does.
@@ -40,42 +40,47 @@ fn answer_read(gatherer: &mut Caller, sent: &[Sent]) {
     }
 }
 
-/// A caller whose last few calls have met an owner with a send interval, and its first call to a
-/// gatherer.
-fn turned_to_gatherer() -> (Caller, Sent) {
+/// Waits for the gatherer's next batch.
+fn depart(gatherer: &mut Caller) {
+    gatherer.wait((gatherer.router.deadline() - gatherer.now).as_millis() as u64 + 1);
+}
+
+fn heat(gatherers: u16) -> Heat {
+    Heat { role: invocation("").role.point(), gatherers, interval_ms: 20 }
+}
+
+/// A caller that has heard that the role needs so many `gatherers`, and its first call.
+fn turned_to_gatherer(gatherers: u16) -> (Caller, Sent) {
     let mut caller = Caller::warm(30, 3, 1);
-    caller.send_interval_ms = 40;
-    for _ in 0..5 {
-        caller.submit(call());
-        caller.wait(40);
-        let [sent] = caller.sent();
-        if matches!(sent.request.kind, RequestKind::Gather { .. }) {
-            caller.send_interval_ms = 0;
-            return (caller, sent);
-        }
-        caller.answer(&sent, reply());
-        assert!(caller.outcome().is_some());
-    }
-    panic!("the caller keeps to the owner");
+    caller.hear_of(heat(gatherers), Reach::Receiver);
+    caller.submit(call());
+    let [sent] = caller.sent();
+    assert!(matches!(sent.request.kind, RequestKind::Gather { .. }));
+    assert!(!caller.view.slot(SlotId(0)).has_member(sent.to));
+    (caller, sent)
+}
+
+fn site(caller: &Caller, peer: PeerId) -> SiteId {
+    caller.view.member(peer).unwrap().site
 }
 
 #[test]
 fn equal_reads_share_a_query_only_if_it_begins_after_they_arrive() {
     let mut gatherer = Caller::warm(30, 3, 1);
     (1..=2).for_each(|op| consign(&mut gatherer, op, "a", None));
-    gatherer.wait(0);
+    depart(&mut gatherer);
     let first = gatherer.sent::<2>();
     consign(&mut gatherer, 3, "a", None);
     answer_read(&mut gatherer, &first);
-    assert_eq!(said(&mut gatherer), [(1, gathered(false)), (2, gathered(false))]);
+    assert_eq!(said(&mut gatherer), [(1, gathered()), (2, gathered())]);
 
     consign(&mut gatherer, 4, "b", None);
-    gatherer.wait(29);
+    gatherer.wait(9);
     gatherer.sent::<0>();
-    gatherer.wait(1);
+    depart(&mut gatherer);
     let second = gatherer.sent::<4>();
     answer_read(&mut gatherer, &second);
-    assert_eq!(said(&mut gatherer), [(3, gathered(false)), (4, gathered(false))]);
+    assert_eq!(said(&mut gatherer), [(3, gathered()), (4, gathered())]);
 }
 
 #[test]
@@ -83,7 +88,7 @@ fn a_call_is_passed_on_once_and_the_owners_word_is_passed_back() {
     let mut gatherer = Caller::warm(30, 3, 1);
     consign(&mut gatherer, 1, "a", Some("one"));
     consign(&mut gatherer, 2, "a", Some("two"));
-    gatherer.wait(0);
+    depart(&mut gatherer);
     let [one, two] = gatherer.sent();
     assert!(
         matches!(&one.request.kind, RequestKind::Call { id: CallId::Key(key), .. } if key == "one")
@@ -91,11 +96,10 @@ fn a_call_is_passed_on_once_and_the_owners_word_is_passed_back() {
     consign(&mut gatherer, 1, "a", Some("one"));
     gatherer.wait(100);
     gatherer.sent::<0>();
-    gatherer.send_interval_ms = 40;
     gatherer.answer(&one, reply());
     let refused = Response::Refused(Refusal::Disk);
     gatherer.answer(&two, refused.clone());
-    assert_eq!(said(&mut gatherer), [(1, gathered(true)), (1, gathered(true)), (2, refused)]);
+    assert_eq!(said(&mut gatherer), [(1, gathered()), (1, gathered()), (2, refused)]);
     gatherer.wait(1000);
     assert_eq!(gatherer.router.deadline(), Time::NEVER);
 }
@@ -116,30 +120,41 @@ fn calls_beyond_the_window_wait_and_are_refused_in_the_end() {
 }
 
 #[test]
-fn a_caller_uses_a_gatherer_of_its_own_site_for_as_long_as_that_is_needed() {
-    let (mut caller, mut sent) = turned_to_gatherer();
-    assert_eq!(caller.view.member(sent.to).unwrap().site, SiteId(0));
-    assert!(!caller.view.slot(SlotId(0)).has_member(sent.to));
-    for round in 0..60 {
-        assert!(
-            matches!(sent.request.kind, RequestKind::Gather { .. }) || round > 30,
-            "round {round}"
-        );
-        caller.answer(&sent, gathered(round < 30));
-        assert!(matches!(caller.outcome(), Some(Ok(Done::Reply { .. }))));
-        caller.wait(500);
-        caller.submit(call());
-        [sent] = caller.sent();
-    }
-    assert!(matches!(sent.request.kind, RequestKind::Call { .. }));
+fn gatherers_are_in_the_owners_site_unless_that_has_too_few_machines() {
+    let (caller, few) = turned_to_gatherer(4);
+    let owner = caller.view.owner(&invocation("").role).unwrap();
+    assert_ne!(site(&caller, owner), SiteId(0));
+    assert_eq!(site(&caller, few.to), site(&caller, owner));
+    assert_eq!(site(&caller, turned_to_gatherer(24).1.to), SiteId(0));
 }
 
 #[test]
-fn a_silent_gatherer_is_passed_over_with_the_same_call() {
-    let (mut caller, first) = turned_to_gatherer();
+fn a_caller_uses_a_gatherer_until_the_role_cools_or_the_word_lapses() {
+    for cools in [true, false] {
+        let (mut caller, mut sent) = turned_to_gatherer(4);
+        for second in 1..=80 {
+            let is_gathered = matches!(sent.request.kind, RequestKind::Gather { .. });
+            assert!(is_gathered || second > if cools { 10 } else { 50 }, "second {second}");
+            assert!(!is_gathered || second <= if cools { 10 } else { 76 }, "second {second}");
+            caller.answer(&sent, if is_gathered { gathered() } else { reply() });
+            assert!(matches!(caller.outcome(), Some(Ok(Done::Reply { .. }))));
+            caller.wait(1000);
+            if cools && second == 10 {
+                caller.hear_of(heat(0), Reach::Receiver);
+            }
+            caller.submit(call());
+            [sent] = caller.sent();
+        }
+    }
+}
+
+#[test]
+fn a_silent_gatherer_is_passed_over_with_the_same_call_for_one_in_another_site() {
+    let (mut caller, first) = turned_to_gatherer(4);
     caller.wait(600);
     let [second] = caller.sent();
-    assert!(second.to != first.to && second.request.kind == first.request.kind);
+    assert_ne!(site(&caller, second.to), site(&caller, first.to));
+    assert_eq!(second.request.kind, first.request.kind);
 }
 
 /// The owner's word may be older than the second operation. A series may have moved on since, or a
@@ -150,7 +165,7 @@ fn another_operation_with_the_same_key_gets_no_answer_that_was_given_before_it_b
     for (key, word) in [("selvedge-series:s:1", reply()), ("plain", suspended)] {
         let mut gatherer = Caller::warm(30, 3, 1);
         consign(&mut gatherer, 1, "a", Some(key));
-        gatherer.wait(0);
+        depart(&mut gatherer);
         let [first] = gatherer.sent();
         consign(&mut gatherer, 2, "a", Some(key));
         gatherer.answer(&first, word);
@@ -158,7 +173,7 @@ fn another_operation_with_the_same_key_gets_no_answer_that_was_given_before_it_b
         gatherer.wait(100);
         let [second] = gatherer.sent();
         gatherer.answer(&second, reply());
-        assert_eq!(said(&mut gatherer), [(2, gathered(false))]);
+        assert_eq!(said(&mut gatherer), [(2, gathered())]);
     }
 }
 
@@ -166,7 +181,7 @@ fn another_operation_with_the_same_key_gets_no_answer_that_was_given_before_it_b
 fn a_large_result_is_copied_for_only_so_many_readers() {
     let mut gatherer = Caller::warm(30, 3, 1);
     (0..100).for_each(|op| consign(&mut gatherer, op, "a", None));
-    gatherer.wait(0);
+    depart(&mut gatherer);
     let [query, witness] = gatherer.sent();
     let result = Ok(vec![0; 1 << 20].into());
     gatherer.answer(&query, Response::Reading { generation: GENERATION, result });

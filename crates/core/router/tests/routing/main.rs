@@ -6,6 +6,7 @@ mod chunks;
 mod client;
 mod deletion;
 mod gathering;
+mod heat;
 mod homes;
 mod hosts;
 mod impostors;

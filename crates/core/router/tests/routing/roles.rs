@@ -71,7 +71,7 @@ fn a_query_stands_for_a_call_only_if_the_role_has_never_run() {
 #[test]
 fn a_late_answer_to_its_query_does_not_end_a_call() {
     let (generation, result) = (Generation(0), Err(RoleError::NoSuchMethod("it writes".into())));
-    let answer = Response::Gathered { generation, result, is_hot: false };
+    let answer = Response::Gathered { generation, result };
     let mut caller = Caller::warm(3, 3, 1);
     caller.submit(call());
     let [first] = caller.sent();

@@ -1,14 +1,16 @@
 //! Giving a hot role's request to a gatherer, in place of its holders.
 
-use super::{Heard, Run};
+use super::{Heard, Obstacle, Run};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{CallId, LARGEST_GATHERED_ARGUMENT, RequestKind};
+use selvedge_types::request::{CallId, Portion, Refusal, RequestKind, may_be_gathered};
 use selvedge_types::{Bytes, Duration, OpId, PeerId, RoleId, SlotConfig, Time};
 
 /// The least time between a caller's packets to a gatherer.
 const SPACING: Duration = Duration::from_millis(20);
 /// What is allowed for a gatherer's batch, and for its round trip to the owner.
 pub(super) const GATHERING: Duration = Duration::from_millis(250);
+/// One operation in so many goes to the holders itself, once gatherers that run have failed it.
+const SCOUT_ONE_IN: u64 = 32;
 
 impl Run<'_, '_> {
     /// Whether this operation is a gatherer's own query.
@@ -33,57 +35,58 @@ impl Run<'_, '_> {
         id: Option<&CallId>,
     ) -> bool {
         let (now, role) = (self.cx.now, &invocation.role);
-        if self.is_gathered()
-            || invocation.args.len() > LARGEST_GATHERED_ARGUMENT
-            || matches!(id, Some(CallId::Message { .. }))
+        let heat = self.health.hot_roles.heat(now, role);
+        let Some(heat) = heat.filter(|_| !self.is_gathered() && may_be_gathered(invocation, id))
+        else {
+            return false;
+        };
+        // Its holders are not asked again, pinged or probed while they are late.
+        if let Some(contact) = self.contacts.of(owner).filter(|it| it.heard == Heard::Nothing)
+            && !self.reached(if id.is_some() { contact.again } else { contact.overdue })
         {
-            return false;
+            return true;
         }
-        // A machine that is drowning can't say so.
-        let is_pending = self.contacts.heard(owner) == Some(Heard::Nothing);
-        let is_late = is_pending && id.is_none() && self.is_owner_late(owner, config);
-        if is_late
-            || self.health.is_overdue(now, owner)
-            || config.up.iter().any(|&peer| self.is_crowded(peer))
-            || self.cx.rare("role-seems-hot")
-        {
-            self.health.hot_roles.on_overload(now, role, self.id);
-        }
-        if !self.health.hot_roles.is_hot(now, role) {
-            return false;
-        }
-        if is_pending && !is_late && !self.is_resend_due(owner) {
-            return false;
-        }
-        for gatherer in self.health.gatherers(now, self.view, role, config) {
-            // The owner may have changed since.
-            if self.contacts.of(gatherer).is_some_and(|contact| contact.view < config.epoch) {
-                self.contacts.forget(gatherer);
+        // Other gatherers would pass the request on a second time.
+        let pair = match self.contacts.consigned.take() {
+            Some((asked, pair)) if asked == (owner, config.epoch) => pair,
+            earlier => {
+                earlier.into_iter().flat_map(|it| it.1).for_each(|it| self.contacts.forget(it));
+                self.health.gatherers(now, self.view, role, config)
             }
-            let is_usable = match self.contacts.heard(gatherer) {
-                // One that runs is asked once more, and passes no call on twice. After that it may
-                // be the only one that can't reach the owner.
-                Some(Heard::Nothing) => {
-                    let is_repeat = self.contacts.of(gatherer).is_some_and(|it| it.tries > 1);
-                    let is_running = self.is_awaited(gatherer) || !self.rank(gatherer).1;
-                    is_running && !(is_repeat && self.is_resend_due(gatherer))
-                }
-                // A busy owner is no reason to go round its gatherer.
-                Some(_) => self.contacts.precedence.met_busy,
-                None => self.is_fit_gatherer(gatherer),
-            };
-            if is_usable {
-                if self.may_ask(gatherer, config.epoch) {
-                    self.cx.mark("router-asks-gatherer");
-                    self.contacts.precedence.is_consigned = true;
-                    let kind =
-                        RequestKind::Gather { invocation: invocation.clone(), id: id.cloned() };
-                    self.ask(gatherer, self.view.version(), kind, Bytes::new());
-                }
-                return true;
-            }
+        };
+        let usable = pair.iter().copied().find(|&gatherer| self.is_usable(gatherer));
+        let gatherer = usable.or_else(|| {
+            // Each has had its turn. The holders are the likelier cause, and would drown in their callers.
+            let is_sent_off = |it: &Obstacle| id.is_none() && it.refusal == Refusal::Misdirected;
+            let goes_round = self.id.is_multiple_of(SCOUT_ONE_IN)
+                || self.contacts.obstacle.as_ref().is_some_and(is_sent_off);
+            pair.iter().copied().find(|&gatherer| !goes_round && !self.rank(gatherer).1)
+        });
+        self.contacts.consigned = Some(((owner, config.epoch), pair));
+        let Some(gatherer) = gatherer else { return false };
+        if self.may_ask(gatherer, config.epoch) {
+            self.cx.mark("router-asks-gatherer");
+            let kind = RequestKind::Gather { invocation: invocation.clone(), id: id.cloned() };
+            let (epoch, patient_until) =
+                (self.view.version(), now + 2 * heat.interval() + GATHERING);
+            self.ask_for(gatherer, epoch, kind, Portion::Whole, Bytes::new(), patient_until);
         }
-        false
+        true
+    }
+
+    /// Whether it is still this gatherer's turn.
+    fn is_usable(&mut self, gatherer: PeerId) -> bool {
+        match self.contacts.heard(gatherer) {
+            // One that runs is asked once more. After that it may be the only one that can't reach the owner.
+            Some(Heard::Nothing) => {
+                let is_repeat = self.contacts.of(gatherer).is_some_and(|it| it.tries > 1);
+                let is_running = self.is_awaited(gatherer) || !self.rank(gatherer).1;
+                is_running && !(is_repeat && self.is_resend_due(gatherer))
+            }
+            // A busy owner is no reason to go round its gatherer.
+            Some(_) => self.contacts.precedence.met_busy,
+            None => self.is_fit_gatherer(gatherer),
+        }
     }
 
     fn is_fit_gatherer(&mut self, peer: PeerId) -> bool {
@@ -93,7 +96,7 @@ impl Run<'_, '_> {
     /// Whether the role is hot, and a gatherer would take this operation.
     pub fn has_gatherer(&mut self, role: &RoleId) -> bool {
         let (now, config) = (self.cx.now, self.view.slot(role.slot(self.view.slot_count())));
-        self.health.hot_roles.is_hot(now, role)
+        self.health.hot_roles.heat(now, role).is_some()
             && (self.health.gatherers(now, self.view, role, &config).into_iter())
                 .any(|peer| self.is_fit_gatherer(peer))
     }
@@ -105,7 +108,6 @@ impl Run<'_, '_> {
 
     /// Whether a gatherer has just passed on that the owner is too busy for this operation.
     pub fn is_refused_through_gatherer(&self) -> bool {
-        self.contacts.precedence.is_consigned
-            && self.contacts.list.iter().any(|contact| contact.busy)
+        self.contacts.consigned.is_some() && self.contacts.list.iter().any(|contact| contact.busy)
     }
 }

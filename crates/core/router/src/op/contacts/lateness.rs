@@ -19,6 +19,10 @@ impl Run<'_, '_> {
             Some((Heard::Acked { .. }, _)) => return false,
             Some((Heard::Failure, _)) | None => return true,
         };
+        if self.is_gathered() {
+            // A hot role's records wait for their batch, and its replicas have no packets to spare.
+            return self.reached(overdue) || self.rank(owner).1;
+        }
         let replicas = config.up.iter().filter(|&&peer| peer != owner);
         let trips = replicas.filter_map(|&it| self.health.round_trip(self.view.member(it)?.site));
         let allowed = trips.min().map_or(WORK, |nearest| nearest + SYNCS);
