@@ -6,35 +6,31 @@ extern crate alloc;
 pub mod transport;
 
 mod custody;
-mod delays;
 mod detour;
-mod dials;
 mod ends;
 mod gates;
 mod links;
 mod message;
 mod nat;
 mod paths;
+mod remote;
 mod rtt;
-mod share;
 mod shortcuts;
-mod slow_start;
 #[cfg(test)]
 mod tests;
 mod trunks;
 mod uplink;
 
-pub use delays::{Delays, upkeep_spacing};
 pub use gates::GateMessage;
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
 pub use nat::REPORT_WITHIN;
 pub use paths::{Delivery, Notice, Paths, Reach};
+pub use remote::{BUSY, Remotes, SlowStart, Verdict, upkeep_spacing};
 pub use rtt::{BaseRtt, CommonDelay, Lateness, RttEstimator};
 pub use selvedge_datagram as datagram;
 pub use selvedge_line::{Allowance, congestion, fec};
-pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 pub use uplink::{Spending, Spread, UplinkMessage};
 

@@ -13,7 +13,7 @@ use selvedge_holder::replication::{
     self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, SlowReads, Step,
 };
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
-use selvedge_net::Delays;
+use selvedge_net::Remotes;
 use selvedge_owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
 use selvedge_repair::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
 use selvedge_repair::handover::Handover;
@@ -85,11 +85,11 @@ impl DataPlane {
     }
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
-    pub fn tick_health(&mut self, cx: &mut Cx, delays: &Delays) {
+    pub fn tick_health(&mut self, cx: &mut Cx, remotes: &Remotes) {
         let DataPlane { health, store, pulls, anti_entropy, handover, owners, upcalls, .. } = self;
         let repairs = (&*anti_entropy, &*handover);
         let of_roles = |store: &LocalStore| (owners.refused_effects(), owners.blocked_roles(store));
-        health.tick(cx, store, (pulls, delays), repairs, of_roles, upcalls);
+        health.tick(cx, store, (pulls, remotes), repairs, of_roles, upcalls);
         for chunk in self.health.receipts.take_complete() {
             self.anti_entropy.on_receipts(&self.store, chunk);
         }
@@ -559,7 +559,7 @@ impl DataPlane {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, delays: &Delays) {
+    pub fn flush(&mut self, cx: &mut Cx, remotes: &Remotes) {
         let (owners, mut ocx) = self.owners();
         owners.flush(cx, &mut ocx);
         for slot in self.upcalls.audits.drain(..) {
@@ -567,7 +567,7 @@ impl DataPlane {
         }
         self.pulls.flush(cx, &self.store);
         let is_recovering = || !self.quorum_check.majority || self.owners.counts().1 > 0;
-        self.anti_entropy.take_turns(cx, &mut self.store, delays, is_recovering);
+        self.anti_entropy.take_turns(cx, &mut self.store, remotes, is_recovering);
         self.anti_entropy.flush(cx, &self.store, &mut self.upcalls);
         self.handover.flush(cx, &mut self.store, &mut self.upcalls);
         self.store.set_cache_usage(self.home.usage());
@@ -591,7 +591,7 @@ impl DataPlane {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, delays: &Delays) {
+    pub fn tick(&mut self, cx: &mut Cx, remotes: &Remotes) {
         self.store.tick(cx);
         self.pulls.tick(cx, &self.store);
         self.exports.tick(cx, &mut self.store);
@@ -605,7 +605,7 @@ impl DataPlane {
                 );
             }
         }
-        self.anti_entropy.tick(cx, &mut self.store, &mut self.pulls, &mut self.upcalls, delays);
+        self.anti_entropy.tick(cx, &mut self.store, &mut self.pulls, &mut self.upcalls, remotes);
         let (owners, mut ocx) = self.owners();
         owners.tick(cx, &mut ocx);
     }

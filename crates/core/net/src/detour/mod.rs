@@ -6,11 +6,12 @@
 
 mod choice;
 
-use crate::{Delays, Forward, Leg, PathMessage};
+use crate::remote::MEMORY;
+use crate::{Forward, Leg, PathMessage, Remotes};
 use alloc::collections::{BTreeMap, VecDeque};
 pub use choice::Origin;
 use choice::{Choice, SearchStep};
-use selvedge_types::net::{Endpoint, Frame, LATE, Lane, LinkEvent, SocketAddr};
+use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -27,8 +28,6 @@ const REST: Duration = Duration::from_secs(1);
 const CRASH_NEWS: Duration = Duration::from_secs(1);
 /// A detour is checked only while it is used, so after this long unused its link may have healed.
 const IDLE: Duration = Duration::from_secs(10);
-/// An overloaded host can be silent for this long.
-const OVERLOAD_LIFE: Duration = Duration::from_secs(15);
 /// A peer that is cut off from everyone must not answer that with a flood.
 pub const MOST_SEARCHES: usize = 16;
 
@@ -65,18 +64,12 @@ pub struct Detours {
     mended: VecDeque<(Time, SocketAddr)>,
     /// The sender of the last frame that came directly from a member.
     pub last_heard: Option<Endpoint>,
-    pub delays: Delays,
 }
 
 impl Detours {
     pub fn new(own: Endpoint) -> Detours {
-        let (paths, searches, mended, delays) = Default::default();
-        Detours { own, paths, searches, mended, last_heard: None, delays }
-    }
-
-    /// See [`is_thrifty`].
-    pub fn is_thrifty(&self, cx: &Cx, view: &View, peer: PeerId) -> bool {
-        is_thrifty(cx, view, &self.delays, peer)
+        let (paths, searches, mended) = Default::default();
+        Detours { own, paths, searches, mended, last_heard: None }
     }
 
     /// Whether no link is in doubt.
@@ -110,22 +103,28 @@ impl Detours {
     }
 
     /// Takes news of a link. False if it is no news to the other protocols, which go round it.
-    pub fn on_link(&mut self, cx: &Cx, view: &View, to: Endpoint, event: LinkEvent) -> bool {
+    pub fn on_link(
+        &mut self,
+        cx: &Cx,
+        (view, remotes): (&View, &Remotes),
+        to: Endpoint,
+        event: LinkEvent,
+    ) -> bool {
         let Endpoint::Peer(address) = to else { return true };
         for path in self.paths.values_mut().filter(|path| path.via == Some(address)) {
             path.check_at = cx.now;
         }
         if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
-            let is_thrifty = self.is_thrifty(cx, view, peer);
-            let waits = is_thrifty && !self.paths.contains_key(&address);
+            let is_spared = remotes.spares(cx, view, peer);
+            let waits = is_spared && !self.paths.contains_key(&address);
             // One that refuses and runs shows a firewall, which has most likely refused this dial too.
             let is_walled = self.in_use(cx.now).any(|path| path.is_refused);
             let path = self.path(cx.now, address, peer);
             // A crashed peer refuses every dial, and the view that says so is late too.
-            let is_news = !(is_thrifty && event == LinkEvent::Refused);
+            let is_news = !(is_spared && event == LinkEvent::Refused);
             path.breaks = path.breaks.saturating_add(is_news.into());
-            path.check_at = if waits { cx.now + OVERLOAD_LIFE } else { path.check_at };
-            if is_thrifty && path.breaks == 2 {
+            path.check_at = if waits { cx.now + MEMORY } else { path.check_at };
+            if is_spared && path.breaks == 2 {
                 path.check_at = path.check_at.min(cx.now);
             }
             if event == LinkEvent::Refused
@@ -219,14 +218,19 @@ impl Detours {
     }
 
     /// Takes each search a step further. Overload adds `timeout_slack` to every wait.
-    pub fn tick(&mut self, cx: &mut Cx, view: &View, origin: Origin, timeout_slack: Duration) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Cx,
+        (view, remotes): (&View, &Remotes),
+        origin: Origin,
+        timeout_slack: Duration,
+    ) {
         let in_use = self.paths.values().filter_map(|path| path.via).next_back();
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
         self.searches.retain(|&to, search| {
             let Some(path) = self.paths.get_mut(&to) else { return false };
-            let is_sparing = is_thrifty(cx, view, &self.delays, path.peer)
-                && path.breaks < 2
-                && path.via.is_none();
+            let is_sparing =
+                remotes.spares(cx, view, path.peer) && path.breaks < 2 && path.via.is_none();
             let leg = if is_sparing { Leg::ToLinked } else { Leg::ToDetour };
             let probe = |cx: &mut Cx, via: Option<_>| {
                 let via = via.map(|via| (via, leg));
@@ -299,17 +303,6 @@ impl Detours {
             });
         }
     }
-}
-
-/// Whether a search may open links only if the link to `peer` has failed again and again. In a
-/// large roster, the handshakes of hundreds of searches would keep a late host late. In any
-/// roster, they and the detours that they find would keep a thin line full.
-fn is_thrifty(cx: &Cx, view: &View, delays: &Delays, peer: PeerId) -> bool {
-    let is_thin = cx.sender.peer.into_iter().chain([peer]).any(|end| view.speed(end).is_thin());
-    // A full line that is only a little thin adds few milliseconds to the delay.
-    is_thin && delays.with(cx.now, view, peer) > LATE / 8
-        || view.roster_len() > cx.probe.scale.thrifty_searches
-            && (delays.covers(cx.now, view, peer) || delays.is_lateness_common(cx.now))
 }
 
 fn send(

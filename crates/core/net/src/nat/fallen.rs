@@ -3,7 +3,7 @@
 //! Every peer does so, since one that some member can dial may still be hidden from that one.
 
 use super::Directory;
-use crate::{PathMessage, detour::Detours};
+use crate::{PathMessage, Remotes};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Lane, SocketAddr};
 use selvedge_types::{Cx, Duration, PeerId, Time};
@@ -37,11 +37,11 @@ impl Fallen {
         view: &View,
         me: PeerId,
         directory: &Directory,
-        detours: &Detours,
+        remotes: &Remotes,
     ) {
         self.visited = cx.now;
         let is_hidden = directory.hidden(me).is_some();
-        if !is_hidden && detours.is_thrifty(cx, view, me) {
+        if !is_hidden && remotes.spares(cx, view, me) {
             return;
         }
         let down = view.succession()[view.up_count()..].iter();

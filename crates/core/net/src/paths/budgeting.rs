@@ -147,7 +147,7 @@ impl Paths {
             // A starved host sends unevenly, and a view would only add to its work.
             UplinkMessage::Spread(_)
                 if self.is_last_a_datagram && cx.now - self.last_arrived > LATE
-                    || self.gauge.finding.is_some() && self.delays().own(cx.now) > LATE =>
+                    || self.gauge.finding.is_some() && self.remotes.own(cx.now) > LATE =>
             {
                 self.gauge.abandon(cx.now)
             }

@@ -1,19 +1,31 @@
-//! Keeps a peer's new links within [their budget](crate::dials).
+//! Keeps new links within [their budget](crate::remote::Dials).
 
 use super::{Notice, Paths};
-use alloc::sync::Arc;
-use selvedge_types::Cx;
-use selvedge_types::net::{LATE, Protocol};
+use selvedge_types::net::Protocol;
+use selvedge_types::{Cx, PeerId};
 use selvedge_view::View;
 
 impl Paths {
+    /// Whether a frame that has another way may take the link to `peer`. Such a link helps where a
+    /// trunk's end has failed. Where hosts are late, all ends seem to have.
+    pub(super) fn affords_link(&mut self, cx: &mut Cx, view: &View, peer: PeerId) -> bool {
+        let affords = !self.remotes.is_large
+            || self.links.is_open(cx.now, peer)
+            || !self.remotes.spares(cx, view, peer)
+            || self.dials.take_spare_turn(cx.now, peer, self.remotes.delay(cx.now, view, peer));
+        if !affords {
+            cx.mark("dial-is-over-budget");
+        }
+        affords
+    }
+
     /// Holds back the frames from index `first` on that would open a link, until it is that link's turn.
     pub(super) fn space_dials(&mut self, cx: &mut Cx, first: usize) {
-        let is_large = |view: &&Arc<View>| view.roster_len() > cx.probe.scale.patient;
-        let Some(view) = self.me.and(self.view.as_ref()).filter(is_large).cloned() else { return };
-        let (now, delays) = (cx.now, &self.detours.delays);
-        // A site that comes back makes its hosts late before any frame can show that.
-        let is_starting = self.trunks.home.is_some_and(|home| self.slow_start.covers(now, home));
+        let (now, remotes) = (cx.now, &self.remotes);
+        let Some(view) = self.me.and(self.view.as_ref()).filter(|_| remotes.is_large).cloned()
+        else {
+            return;
+        };
         for send in cx.out.sends.split_off(first) {
             let Some(peer) = view.peer_at(send.to) else {
                 cx.out.sends.push(send);
@@ -29,15 +41,13 @@ impl Paths {
                 matches!(it.protocol, Protocol::Detector | Protocol::Membership | Protocol::Follow)
             });
             let is_free = is_open || is_control || self.dials.has_begun(now, peer);
-            if is_free || !(is_starting || delays.covers(now, &view, peer)) {
+            if is_free || !remotes.is_late(now, &view, peer) {
                 cx.out.sends.extend(self.dials.release(now, peer).into_iter().chain([send]));
             } else if self.dials.hold(now, peer, send) {
                 cx.out.sends.extend(self.dials.release(now, peer));
             }
         }
-        if let Some(peer) =
-            self.dials.take_turn(now, |it| delays.with(now, &view, it).max(LATE / 4))
-        {
+        if let Some(peer) = self.dials.take_turn(now, |it| remotes.delay(now, &view, it)) {
             cx.mark("dial-takes-its-turn");
             cx.out.sends.extend(self.dials.release(now, peer));
         }

@@ -254,7 +254,7 @@ impl Paths {
             self.newcomers.dial(cx, view);
         }
         if cx.now >= self.fallen.deadline(self.relays.is_some()) {
-            self.fallen.visit(cx, view, me, &self.directory, &self.detours);
+            self.fallen.visit(cx, view, me, &self.directory, &self.remotes);
         }
         if cx.now >= self.directory.deadline() {
             self.directory.gossip(cx, view, &self.links);

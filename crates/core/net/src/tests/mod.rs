@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod detours;
+mod durations;
 mod gates;
 mod guests;
 mod mesh;

@@ -9,7 +9,7 @@ use arrayvec::ArrayVec;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
-use selvedge_net::Delays;
+use selvedge_net::Remotes;
 use selvedge_types::net::Lane;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
 
@@ -173,7 +173,7 @@ impl AntiEntropy {
         &mut self,
         cx: &mut Cx,
         store: &mut LocalStore,
-        delays: &Delays,
+        remotes: &Remotes,
         is_recovering: impl FnOnce() -> bool,
     ) {
         if cx.now < self.queue.next_turn().min(self.next_initial_round()) {
@@ -201,7 +201,7 @@ impl AntiEntropy {
             let mates = Vec::from_iter(self.queue.fellows().filter(is_mate).take(most));
             for fellow in [fellow].into_iter().chain(mates) {
                 self.ask_all(cx, store, fellow, interval);
-                let rest = delays.rest(cx.now, &store.view, fellow);
+                let rest = remotes.rest(cx.now, &store.view, fellow);
                 let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 };
                 if rest > interval {
                     cx.mark("level-spares-overloaded");
@@ -219,7 +219,7 @@ impl AntiEntropy {
         store: &mut LocalStore,
         pulls: &mut Pulls,
         upcalls: &mut Upcalls,
-        delays: &Delays,
+        remotes: &Remotes,
     ) {
         self.answer_more(cx, store);
         self.compare_more(cx, store, pulls);
@@ -236,7 +236,7 @@ impl AntiEntropy {
             due.truncate(ROUNDS_AT_ONCE);
             for slot in due {
                 upcalls.unanswered.extend(self.blockers(store, slot));
-                self.retry(cx, store, pulls, slot, delays);
+                self.retry(cx, store, pulls, slot, remotes);
             }
             let next = self.rounds.values().map(|round| round.retry_at).min();
             self.retry_at = next.map_or(Time::NEVER, |next| next.max(cx.now + rest));
@@ -278,7 +278,7 @@ impl AntiEntropy {
         store: &mut LocalStore,
         pulls: &mut Pulls,
         slot: SlotId,
-        delays: &Delays,
+        remotes: &Remotes,
     ) {
         let (Some(_), Some(round)) = (store.slots.get(slot), self.rounds.get_mut(&slot)) else {
             self.rounds.remove(&slot);
@@ -296,7 +296,7 @@ impl AntiEntropy {
             matches!(progress, Progress::Taken(_)) || round.unlearned.contains(peer)
         });
         for (peer, progress) in &mut round.sources {
-            let probes = match delays.covers(cx.now, &store.view, *peer) {
+            let probes = match remotes.is_late(cx.now, &store.view, *peer) {
                 true => LATE_PROBES,
                 false => Backoff::new(store.tuning.resend, 3),
             };

@@ -36,7 +36,7 @@ use gather::Gather;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
-use selvedge_net::Delays;
+use selvedge_net::Remotes;
 
 use receipts::Receipts;
 use receipts::Write;
@@ -153,7 +153,7 @@ impl Health {
         &mut self,
         cx: &mut Cx,
         store: &mut LocalStore,
-        (pulls, delays): (&Pulls, &Delays),
+        (pulls, remotes): (&Pulls, &Remotes),
         (anti_entropy, handover): (&AntiEntropy, &Handover),
         of_roles: impl FnOnce(&LocalStore) -> ((Vec<RefusedEffect>, u32), (Vec<BlockedRole>, u32)),
         upcalls: &mut Upcalls,
@@ -193,7 +193,7 @@ impl Health {
         let uncompared =
             uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
         let findings =
-            own.chain(uncompared).chain(self.receipts.look(cx, store, delays, me, missed));
+            own.chain(uncompared).chain(self.receipts.look(cx, store, remotes, me, missed));
         let made = self.clock.read(cx.now);
         let ((effects, unlisted_effects), (roles, unlisted_roles)) = of_roles(store);
         let own = Summary {

@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 use arrayvec::ArrayVec;
 use selvedge_chunks::Presence;
 use selvedge_holder::local_store::{LocalStore, Pinned, Pos};
-use selvedge_net::Delays;
+use selvedge_net::Remotes;
 use selvedge_types::net::{Lane, Manner, Mannered};
 use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -198,7 +198,7 @@ impl Receipts {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        delays: &Delays,
+        remotes: &Remotes,
         me: PeerId,
         missed: u32,
     ) -> impl Iterator<Item = Finding> + use<> {
@@ -212,7 +212,7 @@ impl Receipts {
         self.reminders.retain(|peer| late.checks.contains_key(peer));
         for (peer, (writes, is_news)) in late.checks {
             if !writes.is_empty()
-                && self.reminders.take(cx.now, (&store.view, delays), peer, is_news)
+                && self.reminders.take(cx.now, (&store.view, remotes), peer, is_news)
             {
                 cx.mark("health-asks-for-receipt");
                 store.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));

@@ -4,7 +4,7 @@
 //! together they send a peer that is late, or does not answer, only a few questions a second.
 
 use alloc::collections::BTreeMap;
-use selvedge_net::{Delays, upkeep_spacing};
+use selvedge_net::{Remotes, upkeep_spacing};
 use selvedge_types::{Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -24,7 +24,7 @@ impl Reminders {
     pub fn take(
         &mut self,
         now: Time,
-        (view, delays): (&View, &Delays),
+        (view, remotes): (&View, &Remotes),
         peer: PeerId,
         is_news: bool,
     ) -> bool {
@@ -32,7 +32,7 @@ impl Reminders {
             self.0.insert(peer, Reminder { first: now, last: now });
             return true;
         };
-        let wait = match (delays.covers(now, view, peer), is_news) {
+        let wait = match (remotes.is_late(now, view, peer), is_news) {
             (true, _) => upkeep_spacing(view),
             (false, true) => Duration::ZERO,
             (false, false) => (*last - *first).min(upkeep_spacing(view)),

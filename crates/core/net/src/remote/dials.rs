@@ -1,11 +1,11 @@
-//! A budget for the links that a peer of a large fabric opens while hosts are late.
+//! A budget for the links that a process of a large fabric opens while hosts are late.
 //!
 //! A handshake costs as much as some dozen frames. A site that comes back needs thousands, and all at
 //! once they would silence its hosts for longer than any pause.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
-use selvedge_types::net::Outgoing;
+use selvedge_types::net::{LATE, Outgoing};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
 /// Dials are so many times the hosts' delay apart, up to the limit.
@@ -72,8 +72,25 @@ impl Dials {
     /// The peer whose turn has come. The next turn follows from the `delay` of an exchange with it.
     pub fn take_turn(&mut self, now: Time, delay: impl Fn(PeerId) -> Duration) -> Option<PeerId> {
         let peer = self.wanted.front().filter(|_| now >= self.next)?.peer;
-        self.next = now + (delay(peer) * DELAYS_APART).min(LONGEST_REST);
+        self.rest(now, delay(peer));
         Some(peer)
+    }
+
+    /// Gives `peer` a turn that nobody waits for, on behalf of a frame that has another way.
+    pub fn take_spare_turn(&mut self, now: Time, peer: PeerId, delay: Duration) -> bool {
+        if self.has_begun(now, peer) {
+            return true;
+        }
+        let is_spare = self.wanted.is_empty() && now >= self.next;
+        if is_spare {
+            self.rest(now, delay.max(2 * LATE));
+            self.release(now, peer);
+        }
+        is_spare
+    }
+
+    fn rest(&mut self, now: Time, delay: Duration) {
+        self.next = now + (delay.max(LATE / 4) * DELAYS_APART).min(LONGEST_REST);
     }
 
     /// Drops the frames of a peer whose turn has not come in time.

@@ -1,0 +1,220 @@
+//! One verdict on each remote. `journal/decisions/network/one-verdict.md` has the arguments.
+//!
+//! An answer that is late because a host is busy says nothing of the path, and a probe, a search or a
+//! dial would only make the next one later. So lateness is judged here alone, by two thresholds:
+//! [`BUSY`] and [`LATE`].
+
+mod dials;
+mod share;
+mod stalls;
+mod starting;
+
+pub(crate) use dials::Dials;
+use selvedge_types::net::{LATE, Protocol, Sender};
+use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
+use selvedge_view::View;
+use share::Share;
+pub(crate) use stalls::Hosts;
+use stalls::Silences;
+pub use starting::SlowStart;
+
+/// A host that keeps frames waiting this long has a queue that matters, since an operation meets several.
+pub const BUSY: Duration = Duration::from_millis(15);
+/// For how long a sign of a busy host counts. Such a host can be silent for seconds.
+pub(crate) const MEMORY: Duration = Duration::from_secs(15);
+/// This process's own delay fades over this long, so that work which it has put off returns by degrees.
+const OWN_FADES: Duration = Duration::from_secs(4);
+
+/// All members together remind a late peer of one kind of upkeep this often.
+const REMINDERS_APART: Duration = Duration::from_millis(100);
+/// However large the roster, a peer has only some hundred fellows.
+const MOST_REMINDERS: usize = 200;
+
+/// How far apart one member's reminders to a late peer are.
+pub fn upkeep_spacing(view: &View) -> Duration {
+    REMINDERS_APART * view.roster_len().min(MOST_REMINDERS) as u32
+}
+
+/// Why an exchange with a member may be late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It should not be, so silence counts against the path.
+    Sound,
+    /// The host at either end is late, or its site is coming back. That may lengthen a wait or
+    /// choose another holder, but is no reason for another way.
+    HostLate,
+    /// A thin line at either end is full.
+    LineFull,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    delay: Duration,
+    at: Time,
+}
+
+impl Reading {
+    fn faded(&self, now: Time, over: Duration) -> Duration {
+        self.delay * over.saturating_sub(now - self.at).as_millis() as u32 / over.as_millis() as u32
+    }
+}
+
+/// What is known of the [delay](Sender::delay) of this machine and of others.
+#[derive(Clone, Default)]
+pub struct Remotes {
+    /// Whether the fabric is so large that some host on a frame's way is always late, if any is.
+    pub(crate) is_large: bool,
+    /// This peer's site.
+    home: Option<SiteId>,
+    own: Reading,
+    /// How late answers are in general. It shows queues that lie before the kernel's stamps.
+    common: Reading,
+    /// Of each peer whose last frame had any.
+    peers: Table<PeerId, Reading>,
+    /// The same for the last frame from each site. Its other peers may share that one's host or line.
+    sites: Table<SiteId, Reading>,
+    pub(crate) starting: SlowStart,
+    pub(crate) hosts: Hosts,
+    silences: Silences,
+    share: Share,
+}
+
+impl Remotes {
+    /// Takes the size of the fabric, and the site of this process if it is a member.
+    pub(crate) fn on_view(&mut self, cx: &Cx, view: &View, home: Option<SiteId>) {
+        (self.is_large, self.home) = (view.roster_len() > cx.probe.scale.patient, home);
+    }
+
+    /// Notes this process's own delay as it takes a frame.
+    pub(crate) fn on_frame(&mut self, now: Time, own: Sender, protocol: Protocol) {
+        use Protocol::{AntiEntropy, Health, Path, Repair};
+        if !matches!(protocol, AntiEntropy | Repair | Health | Path) {
+            self.share.on_frame(now);
+        }
+        if own.delay_ms > 0 && own.delay() > self.own(now) {
+            self.own = Reading { delay: own.delay(), at: now };
+        }
+    }
+
+    /// Notes a member's frame.
+    pub(crate) fn heard(&mut self, now: Time, view: &View, sender: Sender) {
+        let Some(peer) = sender.peer.filter(|_| sender.delay_ms > 0 || !self.peers.is_empty())
+        else {
+            return;
+        };
+        let Some(member) = view.member(peer) else { return };
+        if sender.delay_ms > 0 {
+            let reading = Reading { delay: sender.delay(), at: now };
+            self.peers.insert(peer, reading);
+            self.sites.insert(member.site, reading);
+        } else {
+            self.peers.remove(&peer);
+            self.sites.remove(&member.site);
+        }
+        // Late answers alone may be a full line's.
+        if self.is_large && self.is_lateness_common(now) {
+            self.hosts.on_queue(now, sender.delay());
+        }
+    }
+
+    /// This process has read or sent a packet that had waited for it `since` then.
+    pub(crate) fn on_wait(&mut self, now: Time, since: Time) {
+        self.hosts.on_wait(now, now - since);
+        if self.is_large {
+            self.hosts.on_queue(now, now - since);
+        }
+    }
+
+    /// Answers from all peers have lately been this late on average.
+    pub(crate) fn on_lateness(&mut self, now: Time, lateness: Duration) {
+        self.common = Reading { delay: lateness, at: now };
+    }
+
+    /// Whether that makes one more late answer no news.
+    pub(crate) fn is_lateness_common(&self, now: Time) -> bool {
+        self.common.faded(now, OWN_FADES) > LATE
+    }
+
+    /// Notes that an answer from `site` is overdue, and says whether a stall explains it.
+    pub(crate) fn is_stall(&mut self, now: Time, site: SiteId) -> bool {
+        self.silences.is_stall(now, site) || self.hosts.has_stalled(now)
+    }
+
+    /// This process's recent delay.
+    pub fn own(&self, now: Time) -> Duration {
+        self.own.faded(now, OWN_FADES)
+    }
+
+    /// The delay of the later end of an exchange with `peer`.
+    pub fn delay(&self, now: Time, view: &View, peer: PeerId) -> Duration {
+        let site = view.member(peer).map(|it| it.site);
+        // A site that comes back makes its hosts late before any frame can show that.
+        let is_starting = self.is_large
+            && [site, self.home].into_iter().flatten().any(|it| self.starting.covers(now, it));
+        let least = self.own(now).max(2 * LATE * is_starting.into());
+        let site = site.and_then(|site| self.sites.get(&site));
+        let others = self.peers.get(&peer).into_iter().chain(site);
+        others.map(|it| it.faded(now, MEMORY)).fold(least, Duration::max)
+    }
+
+    /// Judges an exchange with `peer`.
+    pub fn verdict(&self, cx: &Cx, view: &View, peer: PeerId) -> Verdict {
+        let delay = self.delay(cx.now, view, peer);
+        let is_thin =
+            || cx.sender.peer.into_iter().chain([peer]).any(|it| view.speed(it).is_thin());
+        // A full line that is only a little thin adds few milliseconds to the delay.
+        if delay > LATE / 8 && is_thin() {
+            Verdict::LineFull
+        } else if delay > LATE || self.is_lateness_common(cx.now) {
+            Verdict::HostLate
+        } else {
+            Verdict::Sound
+        }
+    }
+
+    /// Whether no link to or round `peer` should be opened on a mere doubt. In a large roster, the
+    /// handshakes would keep a late host late. In any roster, they would keep a thin line full.
+    pub(crate) fn spares(&self, cx: &Cx, view: &View, peer: PeerId) -> bool {
+        match self.verdict(cx, view, peer) {
+            Verdict::Sound => false,
+            Verdict::HostLate => view.roster_len() > cx.probe.scale.thrifty_searches,
+            Verdict::LineFull => true,
+        }
+    }
+
+    /// Whether either end of an exchange with `peer` has itself said that it is late.
+    pub fn is_late(&self, now: Time, view: &View, peer: PeerId) -> bool {
+        self.delay(now, view, peer) > LATE
+    }
+
+    /// How long background work must rest after an exchange with `peer`, to keep to its share.
+    pub fn rest(&self, now: Time, view: &View, peer: PeerId) -> Duration {
+        self.share.rest(self.delay(now, view, peer))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time(0) + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn silence_at_many_sites_or_after_its_own_pause_is_a_stall_but_not_for_long() {
+        let mut remotes = Remotes::default();
+        let looks = [(0, 1), (10, 2), (20, 1), (30, 3), (40, 1), (1500, 1), (3000, 4)];
+        let stalls = looks.map(|(ms, site)| remotes.is_stall(at(ms), SiteId(site)));
+        assert_eq!(stalls, [false, false, false, true, true, false, false]);
+        remotes.on_wait(at(9000), at(8500));
+        assert!(remotes.is_stall(at(9001), SiteId(1)) && !remotes.is_stall(at(10_500), SiteId(1)));
+    }
+
+    #[test]
+    fn lateness_that_no_answer_renews_stops_excusing_silence() {
+        let mut remotes = Remotes::default();
+        remotes.on_lateness(at(0), 100 * LATE);
+        assert!(remotes.is_lateness_common(at(1000)) && !remotes.is_lateness_common(at(4000)));
+    }
+}
