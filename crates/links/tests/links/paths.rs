@@ -3,6 +3,7 @@
 use super::{End, any_port, until};
 use selvedge_links::{Arrival, Authority, Limits, Links, listen};
 use selvedge_types::net::{Access, Frame, KEEPALIVE, Lane, LinkEvent, Outgoing};
+use selvedge_view::{Applicant, Cause, Edit};
 use socket2::{SockFilter, SockRef, Socket};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -89,6 +90,34 @@ async fn a_link_whose_large_packets_vanish_comes_back_with_small_ones() {
     until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
     a.send(b.address, 2, 50_000);
     until(&mut a, &mut b, |_, b| b.numbers() == [0, 2]).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_was_down_gets_large_packets_when_it_returns() {
+    for is_listed_down_first in [true, false] {
+        let (mut a, mut b, newest) = linked(u32::MAX).await;
+        let (name, address) = ("b", b.address);
+        let member =
+            Applicant { name: name.into(), site: name.into(), address, weight: 1, kinds: vec![] };
+        let other = Applicant { name: "a".into(), address: a.address, ..member.clone() };
+        let up = Arc::new(selvedge_testkit::running_view(vec![other, member], 64));
+        let peer = up.find(name).unwrap();
+        let incarnation = up.member(peer).unwrap().incarnation.unwrap();
+        let down = up.prepare(vec![Edit::Down { peer, incarnation, cause: Cause::SiteSilent }]).1;
+        let down = Arc::new(down);
+        a.links.locate(if is_listed_down_first { down.clone() } else { up });
+
+        let socket = newest.lock().unwrap().take().unwrap();
+        let large = socket.tcp_mss().unwrap();
+        socket.attach_filter(&up_to(0)).unwrap();
+        a.send(b.address, 1, 50_000);
+        until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
+        a.links.locate(down);
+        a.send(b.address, 2, 50_000);
+        until(&mut a, &mut b, |_, b| b.numbers() == [0, 2]).await;
+        let bytes = newest.lock().unwrap().take().unwrap().tcp_mss().unwrap();
+        assert!(bytes > 1400, "segments of {bytes} bytes, after {large}");
+    }
 }
 
 /// The tunnel takes 64 KiB at once and passes on 5 kB/s, so its window is shut for 13 s at a time.

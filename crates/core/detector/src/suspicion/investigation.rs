@@ -10,6 +10,8 @@ use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 /// The monitor first probes alone for this much longer than a round trip, which gets past a lost
 /// packet and a delayed acknowledgement.
 const ALONE: Duration = Duration::from_millis(50);
+/// Among hundreds of rented machines, one is frozen for a second every few minutes.
+const ALONE_IF_LARGE: Duration = Duration::from_millis(750);
 /// Two silent helpers are enough once a distant third has had this long to object. Its word may
 /// have been lost, and TCP takes longer to send that again.
 const TIME_TO_OBJECT: Duration = Duration::from_millis(350);
@@ -76,11 +78,13 @@ impl Investigation {
         renewer: &mut Renewer,
         round_trip: Duration,
     ) -> bool {
-        if cx.now - self.began > LONGEST {
+        let alone =
+            if dcx.view.roster_len() > dcx.scale.sparse_links { ALONE_IF_LARGE } else { ALONE };
+        if cx.now - self.began > LONGEST + alone - ALONE {
             return false;
         }
         match self.called {
-            None if cx.now - self.began >= ALONE + round_trip + dcx.timeout_slack() => {
+            None if cx.now - self.began >= alone + round_trip + dcx.timeout_slack() => {
                 self.call(cx, dcx, renewer)
             }
             // The proof tells "it is gone" from "its observers are cut off together".

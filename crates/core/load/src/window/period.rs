@@ -17,6 +17,7 @@ pub(super) struct Period {
     lateness: Duration,
     common: Duration,
     delays: Duration,
+    own_delays: Duration,
     /// For each group of peers, by how many its late answers outnumber the others.
     votes: [i16; 32],
 }
@@ -28,6 +29,7 @@ impl Period {
         self.round_trips += served.round_trip;
         self.lateness += lateness;
         self.delays += served.delay;
+        self.own_delays += served.own_delay;
         let vote = &mut self.votes[served.by.0 as usize % self.votes.len()];
         *vote = vote.saturating_add(if is_late { 1 } else { -1 });
     }
@@ -58,6 +60,11 @@ impl Period {
 
     pub fn delay(&self) -> Duration {
         self.delays / self.served
+    }
+
+    /// Whether the caller's host had over twice the delay of those that answered.
+    pub fn is_delay_own(&self) -> bool {
+        3 * self.own_delays > 2 * self.delays
     }
 
     /// Whether over a third of the peers that answered were mostly late. A hot one has its own bar.

@@ -38,6 +38,8 @@ struct Plant {
     straggle_ms: u64,
     /// What the peers say that their frames wait.
     delay_ms: u64,
+    /// The same for the callers' own hosts.
+    own_delay_ms: u64,
 }
 
 impl Plant {
@@ -56,11 +58,10 @@ impl Plant {
             let (caller, by) = (&mut self.callers[who], PeerId(ms as u32 + place));
             let by = if self.straggle_ms > 0 && offered % 8 == 0 { PeerId(0) } else { by };
             let (round_trip, has_worked) = (Duration::from_millis(ROUND_TRIP_MS), self.has_worked);
-            caller.window.on_served(
-                now,
-                ticket,
-                Served { by, round_trip, delay: Duration::from_millis(self.delay_ms), has_worked },
-            );
+            let own_delay = Duration::from_millis(self.own_delay_ms);
+            let delay = Duration::from_millis(self.delay_ms) + own_delay;
+            let served = Served { by, round_trip, delay, own_delay, has_worked };
+            caller.window.on_served(now, ticket, served);
             caller.unfinished -= 1;
             caller.tally.served += 1;
             caller.tally.slowest_ms = caller.tally.slowest_ms.max(ms - offered);
@@ -176,4 +177,24 @@ fn delay_that_stays_when_less_is_sent_is_no_queue() {
     plant.run(20, [800; 2]);
     let [a, _] = plant.run(5, [800; 2]);
     assert!(a.refused == 0 && a.slowest_ms < 1000, "{a:?}");
+}
+
+#[test]
+fn a_caller_on_a_robbed_host_is_not_refused_what_the_fabric_can_serve() {
+    for (extra_ms, most_refused) in [(250, 0), (400, 0), (700, 2500)] {
+        let mut plant = Plant { delay_ms: 10, ..Plant::default() };
+        plant.run(2, [300; 2]);
+        (plant.extra_ms, plant.own_delay_ms) = (extra_ms, extra_ms / 4);
+        let [a, _] = plant.run(60, [300; 2]);
+        assert!(a.refused <= most_refused && a.served + a.refused > 17_500, "{extra_ms} ms: {a:?}");
+    }
+}
+
+#[test]
+fn a_caller_that_swamps_its_own_host_is_still_refused() {
+    let mut plant = Plant { own_delay_ms: 100, ..Plant::default() };
+    plant.run(2, [500; 2]);
+    plant.run(5, [4000; 2]);
+    let [a, b] = plant.run(60, [4000; 2]);
+    assert!(a.served + b.served > 119_000 && a.slowest_ms.max(b.slowest_ms) < 500, "{a:?} {b:?}");
 }
