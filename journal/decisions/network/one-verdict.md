@@ -18,7 +18,7 @@ These follow from counts on a model of rented machines, and were not measured ap
 
 - **Copies.** A path of which nothing was known got two of each small datagram, so a cold fabric began with twice the packets. Above 128 members a path now gets copies only once loss has been seen, or its trunk has ordinary packets.
 - **Pings** were a third to a half of the packets at a drowning holder. A peer that wakes answers what it was asked, so pings only make up for lost frames. In a large fabric they are now four times the silence apart, up to 10 s.
-- A caller that is unsure of a site's distance pings any of its peers, and not the one that it is about to ask.
+- A caller that is unsure of a site's distance pings any of its peers, and not the one that it is about to ask. In sites too small for a trunk that was a second dial, and the p99 of `hot-owner.toml` rose from 1.4 to 2.5 s. Kept to sites of eight or more, it is 1.3 s.
 
 ## What was kept
 
