@@ -5,7 +5,7 @@ extern crate std;
 use std::{fs, path::Path};
 
 /// A new rule deletes what it replaces, so lower this and never raise it.
-const MOST: usize = 213;
+const MOST: usize = 202;
 
 /// The lengths of time that are written out in or below `path`, but for those of tests.
 fn count(path: &Path) -> usize {
