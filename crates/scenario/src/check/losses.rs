@@ -1,7 +1,7 @@
 //! Whether the faults took more from a chunk or a slot than the promises cover.
 
 use super::{Spans, before, evidence::Case, minority};
-use crate::faults::{Conditions, Process, restarted_near_a_loss};
+use crate::faults::{Action, Conditions, Process, restarted_near_a_loss};
 use selvedge_types::{Hash, SlotId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,6 +60,16 @@ impl Case<'_> {
         *to == Time::NEVER || lost.iter().any(|&peer| self.past().out[peer].touches(*from, *to))
     }
 
+    /// From when to when all clocks of `peer` stood still.
+    fn freezes_of(&self, peer: usize) -> impl Iterator<Item = (Time, Time)> {
+        let timeline = &self.evidence.timeline;
+        let freezes =
+            timeline.iter().filter(move |it| it.1 == Action::Sleep { peer, is_frozen: true });
+        freezes.filter_map(move |&(from, _)| {
+            Some((from, timeline.iter().find(|it| it.0 >= from && it.1 == Action::Resume(peer))?.0))
+        })
+    }
+
     /// Whether as many of the chunk's holders are gone as owed it a copy. Nothing less excuses an
     /// unreadable chunk, since serving one takes neither a new view nor a trusted disk. But holders
     /// that were replaced while away stay gone until a view takes them back.
@@ -76,7 +86,17 @@ impl Case<'_> {
         let began_alone = history().next().is_some_and(|(.., holders)| holders.len() == 1);
         let seconds = placements.seconds(slot).filter(|_| began_alone);
         let readable = self.conditions.connected_unless(|it| it.impairment.stops_reads());
-        let lost = self.lost(history().flat_map(|(.., holders)| holders), &readable);
+        // No time passes for one that is frozen.
+        let sleepers = placements.history(slot).flat_map(|(_, to, holders)| {
+            let was_frozen_since = move |&peer: &usize| {
+                let mut woken =
+                    self.freezes_of(peer).filter(|it| (since..=acknowledged).contains(&it.1));
+                woken.any(|(from, _)| to > before(from, minority::WINDOW))
+            };
+            holders.into_iter().filter(was_frozen_since)
+        });
+        let lost =
+            self.lost(history().flat_map(|(.., holders)| holders).chain(sleepers), &readable);
         // However many moves were tried, a write waited for one of them.
         let is_second_lost = !self.lost(seconds, &readable).is_subset(&lost);
 
