@@ -22,7 +22,7 @@ The four bytes cost nothing, since the envelope now leaves out fields that have 
 
 **One clone undid four originals.** In an independent test, originals that had made no view since the copy lost power, and started beside one clone's folder. Each took its view, found another process of its name in it, and so counted as old for good. Now a start takes such a view only from a peer with a majority, or once half of the roster has shown its strand. Half is enough because a real rollback beside a power cut needs the old folder's vote. Until then the originals keep their view, and their own cold start makes the fork plain.
 
-**What stays.** An independent test copied paused peers, let the originals write on with no view until they crashed, ran the clones, and then started one original folder among them. It was admitted as an old copy, and the others took the chunks that only it had.
+**What stayed,** until [views listed where each folder ended](../../bugs/views/crashed-originals-passed-for-old-copies.md). An independent test copied paused peers, let the originals write on with no view until they crashed, ran the clones, and then started one original folder among them. It was admitted as an old copy, and the others took the chunks that only it had.
 There is one chain of views in that run, and the clones are to the originals' writes what [two unseen rollbacks](../../bugs/repair/two-unseen-rollbacks.md) are. If the returning peer was never cloned, its folder is byte for byte that of a peer which alone received writes that nobody acknowledged, and must be admitted.
 If it was cloned, views could keep how far its clone's journal went, and refuse a folder that goes further. That covers only some of the folders, and needs the role journal read before admission, so it was not built. Refusing every old copy from before a cold start would end the promise that one peer may start on an old folder.
 The likeliest such copies are a backup's, started with no mark. So the end of a halt makes a view.

@@ -36,6 +36,11 @@ pub struct JournalEnd {
 }
 
 impl JournalEnd {
+    /// The batch's number. Later ones have higher ones.
+    pub fn batch(self) -> u64 {
+        self.batch
+    }
+
     /// `None` for the mark of a clean end, which adds nothing.
     fn of(header: Header) -> Option<JournalEnd> {
         let [batch, previous] = header.words;

@@ -107,6 +107,8 @@ pub enum Edit {
     Anchor { name: SmolStr, incarnation: Incarnation, anchor: Option<SmolStr> },
     /// No majority of running processes stands behind this view, and this number tells it from a clone's.
     ColdStart(u32),
+    /// The listed incarnation's word on where its folder ended, which it [owed](crate::Member::owes_reach).
+    Reach { peer: PeerId, incarnation: Incarnation, reach: crate::Reach },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -184,6 +186,8 @@ pub enum MemberRequest {
     HasLogs { slot: SlotId, placed: ViewVersion },
     /// My anchor has changed to this.
     Anchor(Option<SmolStr>),
+    /// My folder's data ended here as I started.
+    Reach(crate::Reach),
 }
 
 /// Why a change makes no view.

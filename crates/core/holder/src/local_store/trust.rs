@@ -174,6 +174,12 @@ impl LocalStore {
         }
     }
 
+    /// The role journal's last batch and the end of the segments, each once the start has read them.
+    pub fn found_ends(&self) -> (Option<u64>, Option<(u32, u64)>) {
+        let roles = self.roles_opened.map(|_| self.replicas.journal.end().batch());
+        (roles, self.chunks.store().found_end().map(|it| (it.segment(), it.size())))
+    }
+
     /// What a boot record keeps about the files, apart from their ends.
     pub fn contents(&self) -> Contents {
         let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();

@@ -125,6 +125,7 @@ impl Membership {
         }
         self.ask_for_needs(cx);
         self.ask_for_skip(cx);
+        self.list_reach(cx);
         self.detector.on_view(cx, view.clone(), me);
         if self.presence.is_released(&view) {
             self.on_released(cx, &view);

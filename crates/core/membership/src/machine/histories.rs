@@ -13,8 +13,8 @@ use crate::requests::{ChangeRequest, Origin};
 use crate::wire::MembershipMessage as Message;
 use alloc::format;
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, History, Source};
-use selvedge_view::{Edit, Kinship, View};
+use selvedge_types::{Bytes, Cx, History, Source, TrustLevel};
+use selvedge_view::{Edit, Kinship, MemberRequest, Reach, View};
 
 /// What becomes of a peer's frame. No machine may see one that is not to be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,8 @@ pub enum Admission {
 enum Objection {
     /// It may be that of another restore of the same backup.
     Unvouched,
+    /// It is judged by the folder's data, which has yet to be read.
+    Unread,
     /// It has replaced most of the processes that lately made this one's majority.
     Contradicted,
     Differs(Difference),
@@ -49,6 +51,52 @@ impl Membership {
     /// Takes word, right after the boot, of the history that the folder's data belongs to.
     pub fn has_data_of(&mut self, history: History) {
         self.view_log.lineage.of_data = Some(history);
+    }
+
+    /// Whether it has yet to hear where the folder's data ends.
+    pub fn awaits_reach(&self) -> bool {
+        self.view_log.lineage.reach.is_none()
+    }
+
+    /// Takes word of where the start has found the two parts of a [`Reach`] to end, if it has read them.
+    pub fn has_data_to(&mut self, cx: &mut Cx, (roles, chunks): (Option<u64>, Option<(u32, u64)>)) {
+        let first = self.view_log.lineage.chunks_found;
+        let may_be_needed = || match self.presence.was_admitted {
+            true => self.owes_reach(),
+            false => self.has_crashed() && self.view.as_ref().is_some_and(|it| it.rules() >= 6),
+        };
+        if chunks.is_some() && first.is_none() && may_be_needed() {
+            self.view_log.note_chunks_found(chunks);
+        }
+        if let Some((roles, found)) = roles.zip(chunks) {
+            self.view_log.lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found) });
+            self.list_reach(cx);
+        }
+    }
+
+    /// The folder's data is about to go on from there.
+    pub fn on_slots_taken_up(&mut self) {
+        if self.view_log.lineage.chunks_found.is_some() {
+            self.view_log.note_chunks_found(None);
+        }
+    }
+
+    /// Whether nothing shows that the folder is as the last process left it.
+    fn has_crashed(&self) -> bool {
+        let member = self.view.as_ref().and_then(|view| self.presence.member(view));
+        member.is_some_and(|it| !self.view_log.is_vouched_for(it))
+    }
+
+    /// Whether this process must wait for a view before it takes up its slots.
+    pub fn owes_reach(&self) -> bool {
+        let member = self.view.as_ref().zip(self.me()).and_then(|(view, me)| view.member(me));
+        member.is_some_and(|it| it.owes_reach())
+    }
+
+    pub(super) fn list_reach(&mut self, cx: &mut Cx) {
+        if let Some(reach) = self.view_log.lineage.reach.filter(|_| self.owes_reach()) {
+            self.request_edit(cx, MemberRequest::Reach(reach));
+        }
     }
 
     /// Asks for one more view, even if it changes nothing.
@@ -181,18 +229,22 @@ impl Membership {
     }
 
     /// Whether the change of the frame that is being read may be applied. A process that has served
-    /// looks at all that has become of a cold start, unless it has voted for that itself.
+    /// looks at all that has become of a cold start, unless it has voted for that itself. So does one
+    /// on whose folder another may have followed.
     pub(super) fn takes_change(&self, change: &Bytes) -> bool {
-        self.strangers.crossing.is_none()
-            || !self.presence.was_admitted
-            || self.voter.acceptor.value() == Some(change)
+        let crossing = self.strangers.crossing;
+        if self.presence.was_admitted {
+            return crossing.is_none() || self.voter.acceptor.value() == Some(change);
+        }
+        let is_far = crossing.is_some_and(|(_, sender)| sender.view > self.next_version());
+        !(self.has_crashed() && (is_far || self.is_supplanted_by(change, TrustLevel::Doubted)))
     }
 
-    /// Whether `change` admits a process of this peer that its folder never had.
-    fn is_supplanted_by(&self, change: &Bytes) -> bool {
+    /// Whether `change` admits a process of this peer that its folder never had, with at `most` that trust.
+    fn is_supplanted_by(&self, change: &Bytes, most: TrustLevel) -> bool {
         let supplants = |edit: &Edit| {
-            matches!(edit, Edit::Admit { applicant, incarnation, .. }
-                if applicant.name == self.presence.identity.name && !self.view_log.was_used_by(*incarnation))
+            matches!(edit, Edit::Admit { applicant, incarnation, trust_level, .. }
+                if *trust_level <= most && applicant.name == self.presence.identity.name && !self.view_log.was_used_by(*incarnation))
         };
         self.views.change(change.clone()).is_some_and(|it| it.edits.iter().any(supplants))
     }
@@ -215,7 +267,9 @@ impl Membership {
         let is_backed = sender.peer.is_some() || self.is_backed(cx.now, sender);
         let takes_change = sender.history == own
             && self.takes_change(&body)
-            && (is_backed || self.strangers.crossing.is_none() || !self.is_supplanted_by(&body));
+            && (is_backed
+                || self.strangers.crossing.is_none()
+                || !self.is_supplanted_by(&body, TrustLevel::Trusted));
         let Membership { follower, view, view_log, presence, .. } = self;
         let judge = Judge { view_log, presence, sender, has_majority, is_backed };
         let mut objection = None;
@@ -234,7 +288,7 @@ impl Membership {
     fn object(&mut self, cx: &mut Cx, address: SocketAddr, sender: Sender, objection: Objection) {
         self.strangers.refuse(cx.now, sender);
         match objection {
-            Objection::Unvouched => return,
+            Objection::Unvouched | Objection::Unread => return,
             Objection::Contradicted => {}
             Objection::Differs(Difference::Unnamed { is_final: true }) if sender.peer.is_some() => {
                 let advice = "Its data is as it was. Start this peer on an empty folder";
@@ -249,6 +303,11 @@ impl Membership {
                 return self.count_backers(cx);
             }
             Objection::Differs(Difference::Fork) => self.on_fork(cx, address, sender),
+            Objection::Differs(Difference::Outran) => {
+                cx.mark("member-outran-successor");
+                self.note_stranger(cx, address, sender, Difference::Outran);
+                self.tell(cx, address, Message::Forked { has_grown: self.has_grown() });
+            }
             Objection::Differs(difference) => self.note_stranger(cx, address, sender, difference),
         }
         // If its majority is real, the next view makes the fork plain to both sides, and for good.
@@ -296,6 +355,12 @@ impl Judge<'_> {
         });
         if offered.has_branched_from(own) && own.roster_len() > 1 || has_crossed && has_clone {
             return Some(Objection::Differs(Difference::Fork));
+        }
+        let reach = self.view_log.lineage.reach;
+        match presence.member(offered).map(|it| it.may_lack_data_of(own, has_used, reach)) {
+            Some(None) => return Some(Objection::Unread),
+            Some(Some(true)) => return Some(Objection::Differs(Difference::Outran)),
+            _ => {}
         }
         // Taking it would make this folder an old one for good. One clone must not do that to a majority.
         let has_other_folder = presence.member(offered).is_some_and(|it| {

@@ -33,6 +33,8 @@ pub(super) enum Difference {
     Fork,
     /// Its view has started cold on another folder of this peer, and too few others have that view.
     Supplanted,
+    /// The same, and this folder has data which that one never had.
+    Outran,
     /// A restore that stored no history may lie between them. An upgrade has made that `is_final`.
     Unnamed {
         is_final: bool,
@@ -143,6 +145,10 @@ impl Membership {
                 "the peer at {address} has gone on with another folder of this peer, so this one is an \
                  old copy or that one is of a fork, and too few peers have started to tell"
             ),
+            Difference::Outran => format!(
+                "the peer at {address} is of a fork: it has gone on with a clone or an old copy of \
+                 this folder, which lacked the last writes that this one has"
+            ),
             Difference::Unnamed { .. } => format!(
                 "a restore by an earlier release may lie between this folder and the peer at {address}"
             ),
@@ -166,6 +172,9 @@ impl Membership {
             let own = self.history();
             let advice = match (difference, own.source()) {
                 (Difference::Fork, _) => ". Both keep their data. Stop one side for good",
+                (Difference::Outran, _) => {
+                    ". Both keep their data. To join that side, start this peer on an empty folder"
+                }
                 (_, Source::Backup(_) | Source::Archive) if own.is_pending() => {
                     ". Restore all hosts from one backup, or start this peer on an empty folder"
                 }

@@ -2,7 +2,7 @@
 
 use super::record::Record;
 use selvedge_types::{Bytes, History, Source, ViewVersion};
-use selvedge_view::View;
+use selvedge_view::{Reach, View};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -16,12 +16,18 @@ pub(crate) struct Lineage {
     pub borrowed: Option<ViewVersion>,
     /// Whether it has given that history up, with all the views and votes before this record.
     pub is_given_up: bool,
+    /// Where the first start since a crash found the segments to end, until one takes up the slots. Each
+    /// start writes their last batch again further on.
+    pub chunks_found: Option<(u32, u64)>,
     /// The mark that this start was given, and the backup that it names.
     #[serde(skip)]
     offered: Option<(u64, Source)>,
     /// That of the folder's data, if it has any.
     #[serde(skip)]
     pub of_data: Option<History>,
+    /// Where that data ended at the start, once it has been read.
+    #[serde(skip)]
+    pub reach: Option<Reach>,
     /// The history that the last process gave up.
     #[serde(skip)]
     pub shunned: Option<History>,
@@ -70,8 +76,10 @@ impl Lineage {
 
     /// A folder of an earlier release's founding has none, until a restore concerns it.
     pub(super) fn record(&self) -> Option<Bytes> {
-        let is_needed =
-            self.history != History::default() || self.mark != 0 || self.borrowed.is_some();
+        let is_needed = self.history != History::default()
+            || self.mark != 0
+            || self.borrowed.is_some()
+            || self.chunks_found.is_some();
         is_needed.then(|| Record::Lineage(*self).encode())
     }
 }

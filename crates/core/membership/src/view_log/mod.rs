@@ -486,6 +486,11 @@ impl ViewLog {
         self.history_at = self.journal.append(Record::Lineage(self.lineage).encode());
     }
 
+    pub fn note_chunks_found(&mut self, end: Option<(u32, u64)>) {
+        self.lineage.chunks_found = end;
+        self.journal.append(Record::Lineage(self.lineage).encode());
+    }
+
     pub fn has_stored_history(&self) -> bool {
         self.history_at <= self.journal.durable() && self.has_journaled_start()
     }

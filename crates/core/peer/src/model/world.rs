@@ -557,6 +557,7 @@ impl World {
                 MemberRequest::Renew { .. }
                     | MemberRequest::Excuse { .. }
                     | MemberRequest::Runs
+                    | MemberRequest::Reach(_)
                     | MemberRequest::Sightings(_)
                     | MemberRequest::LoseNames { .. }
             ) && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)

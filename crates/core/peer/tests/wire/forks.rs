@@ -2,9 +2,11 @@
 
 use super::fabric::{CLIENT, Fabric};
 use super::restores::{CHUNK, FOUNDERS, run};
-use super::strays::backed_up;
+use super::strays::{assert_whole, backed_up};
+use selvedge_role::{Appended, Call, List};
+use selvedge_store::testing::Disk;
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::{Bytes, Hash, Rng};
+use selvedge_types::{Bytes, Hash, Rng, RoleId};
 
 const SIDES: [Bytes; 2] = [Bytes::from_static(b"original"), Bytes::from_static(b"clone")];
 
@@ -133,14 +135,146 @@ fn one_clone_costs_originals_that_have_crashed_neither_their_votes_nor_their_dat
     }
 }
 
-/// The original's folder has no view that the clones' past lacks.
+fn names_fork(fabric: &Fabric, node: usize) -> bool {
+    let status = fabric.peers[node].as_ref().unwrap().status(fabric.now());
+    status.other_histories.iter().any(|it| it.contains("fork"))
+}
+
+/// Copies the disks of running peers, lets those `write` with no view, and cuts their power. Gives the
+/// fabric with the copies, none of which runs yet, and the originals.
+fn cloned_before(write: impl Fn(&mut Fabric)) -> (Fabric, Vec<Disk>) {
+    let (mut fabric, copies) = backed_up();
+    let view = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().version();
+    let before = view(&fabric);
+    write(&mut fabric);
+    fabric.wait(1);
+    assert_eq!(view(&fabric), before);
+    fabric.peers.fill_with(|| None);
+    fabric.wait(1);
+    let originals = std::mem::replace(&mut fabric.disks, copies);
+    (fabric, originals)
+}
+
+fn cut_power(fabric: &mut Fabric) {
+    fabric.peers.fill_with(|| None);
+    fabric.wait(1);
+    FOUNDERS.for_each(|node| fabric.start(node));
+    fabric.wait(20);
+}
+
+/// Enough for every peer to hold some.
+fn chunks() -> impl Iterator<Item = Bytes> {
+    (0..12).map(|it| format!("original {it}").into())
+}
+
+fn put_all(fabric: &mut Fabric) {
+    chunks().for_each(|bytes| drop(run(fabric, Operation::Put { bytes, fence: None }).unwrap()));
+}
+
+const LISTS: std::ops::Range<u32> = 0..12;
+
+/// Gives the value's index, unless the call fails.
+fn append(fabric: &mut Fabric, list: u32) -> Option<u64> {
+    let call = List::at(list).append(serde_json::from_str("1").unwrap());
+    let outcome = run(fabric, call.into_operation().unwrap());
+    Call::<Appended>::decode_outcome(outcome).ok().map(|it| it.index)
+}
+
+fn append_to_all(fabric: &mut Fabric) {
+    LISTS.for_each(|list| assert_eq!(append(fabric, list), Some(0)));
+}
+
 #[test]
-#[should_panic(expected = "it has joined the clones")]
-fn known_issue_a_crashed_original_with_no_view_since_the_copy_joins_a_majority_of_clones() {
-    let mut sides = apart([0, 0], false);
-    swap(&mut sides, &[3]);
-    let clones = &mut sides[1];
-    clones.start(3);
-    clones.wait(40);
-    assert!(!clones.peers[3].as_ref().unwrap().is_listed(), "it has joined the clones");
+fn a_crashed_original_with_no_view_since_the_copy_stays_apart_from_a_majority_of_clones() {
+    for (node, power_cuts) in [(3, 1), (0, 1), (1, 3), (2, 10)] {
+        for has_roles in [false, true] {
+            let case = format!("{node}, {power_cuts}, {has_roles}");
+            let (mut fabric, originals) =
+                cloned_before(|it| if has_roles { append_to_all(it) } else { put_all(it) });
+            // A start that nobody admits must not make the clone's folder look longer.
+            fabric.start(node);
+            fabric.wait(5);
+            (0..power_cuts).for_each(|_| cut_power(&mut fabric));
+            fabric.disks[node] = originals[node].clone();
+            // A second start finds as much as the first.
+            for _ in 0..2 {
+                fabric.start(node);
+                fabric.wait(40);
+                assert!(!fabric.peers[node].as_ref().unwrap().is_listed(), "it has joined: {case}");
+                assert!(names_fork(&fabric, node), "{case}");
+                assert!(
+                    FOUNDERS.into_iter().any(|it| it != node && names_fork(&fabric, it)),
+                    "{case}"
+                );
+            }
+
+            // Its folder still opens with those of the other originals, and has all that they wrote.
+            fabric.peers.fill_with(|| None);
+            fabric.wait(1);
+            let met = std::mem::replace(&mut fabric.disks, originals).swap_remove(node);
+            fabric.disks[node] = met;
+            cut_power(&mut fabric);
+            fabric.start(CLIENT);
+            assert!(fabric.peers[node].as_ref().unwrap().is_listed(), "{case}");
+            if has_roles {
+                assert!(LISTS.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{case}");
+            } else {
+                for bytes in chunks() {
+                    assert_eq!(
+                        run(&mut fabric, Operation::Get(Hash::of(&bytes))),
+                        Ok(Done::Chunk(bytes))
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// The same folders in the other order, which is a loss of power and then a rollback.
+#[test]
+fn an_old_copy_from_the_last_view_before_a_power_cut_still_joins() {
+    for has_written in [false, true] {
+        let (mut fabric, originals) = cloned_before(|it| _ = has_written.then(|| put_all(it)));
+        let copies = std::mem::replace(&mut fabric.disks, originals);
+        // Nor must it make the copy look longer.
+        let originals = std::mem::replace(&mut fabric.disks, copies.clone());
+        fabric.start(3);
+        fabric.wait(5);
+        fabric.peers[3] = None;
+        let started = std::mem::replace(&mut fabric.disks, originals).swap_remove(3);
+        cut_power(&mut fabric);
+        for copy in [copies[3].clone(), started] {
+            fabric.disks[3] = copy;
+            for _ in 0..2 {
+                fabric.start(3);
+                fabric.wait(40);
+                assert_whole(&mut fabric);
+                assert!(!FOUNDERS.into_iter().any(|it| names_fork(&fabric, it)));
+            }
+        }
+    }
+}
+
+/// No folder has taken its place, so its slots have waited for it, and it brings them what it has.
+#[test]
+fn an_original_that_was_never_cloned_loses_nothing_among_clones() {
+    let (mut fabric, originals) = cloned_before(|it| {
+        put_all(it);
+        append_to_all(it);
+    });
+    fabric.disks[3] = originals[3].clone();
+    (0..3).chain([CLIENT]).for_each(|node| fabric.start(node));
+    fabric.wait(20);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+    let holds = |slot| view.slot(slot).holders.iter().any(|it| it.0 == 3);
+    let slot_of = |list| RoleId::new("list", list).unwrap().slot(view.slot_count());
+    let lists = Vec::from_iter(LISTS.filter(|&it| holds(slot_of(it))));
+    let chunks = Vec::from_iter(chunks().filter(|it| holds(Hash::of(it).slot(view.slot_count()))));
+    let get = |fabric: &mut Fabric, it: &Bytes| run(fabric, Operation::Get(Hash::of(it)));
+    assert!(append(&mut fabric, lists[0]).is_none() && get(&mut fabric, &chunks[0]).is_err());
+
+    fabric.start(3);
+    fabric.wait(40);
+    assert!(lists.into_iter().all(|it| append(&mut fabric, it) == Some(1)));
+    assert!(chunks.into_iter().all(|it| get(&mut fabric, &it) == Ok(Done::Chunk(it))));
 }

@@ -133,6 +133,11 @@ impl Extent {
     pub fn segment(self) -> u32 {
         self.segment
     }
+
+    /// How much of that segment it has.
+    pub fn size(self) -> u64 {
+        self.size
+    }
 }
 
 /// A store's figures.
@@ -410,6 +415,12 @@ impl<T> Segments<T> {
         let count = if self.recovery.is_some() { 0 } else { usize::MAX };
         let segments = self.holdings.counts.segments.iter().take(count);
         segments.map(|(&segment, it)| Extent { segment, size: it.durable_end() })
+    }
+
+    /// Where the segments ended before this process wrote to any, once they have been read.
+    pub fn found_end(&self) -> Option<Extent> {
+        let last = || self.found.iter().rfind(|it| it.size > 0).copied().unwrap_or_default();
+        self.recovery.is_none().then(last)
     }
 
     /// Whether the start found every name up to one of an earlier process's [`ends`](Self::ends).

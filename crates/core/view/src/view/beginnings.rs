@@ -196,7 +196,12 @@ impl Draft<'_> {
             beginnings.cold_starts.remove(0);
             beginnings.has_forgotten = true;
         }
+        self.members.clone().into_iter().for_each(|peer| self.note_succession(peer, version));
         Ok(())
+    }
+
+    pub(super) fn last_cold_start(&self) -> Option<ViewVersion> {
+        self.body.beginnings.cold_starts.last().map(|it| it.0)
     }
 
     /// Call it as the rules rise to 6 or more.

@@ -26,7 +26,7 @@ pub(super) struct Draft<'a> {
     skips_to: Option<ViewVersion>,
     /// The stand-in that this change makes the proposer.
     presider: Option<PeerId>,
-    members: BTreeSet<PeerId>,
+    pub members: BTreeSet<PeerId>,
     slots: BTreeSet<SlotId>,
 }
 
@@ -145,6 +145,7 @@ impl<'a> Draft<'a> {
                 self.list_anchor(name, incarnation, anchor.clone())
             }
             Edit::ColdStart(number) => self.start_cold(number),
+            Edit::Reach { peer, incarnation, reach } => self.list_reach(peer, incarnation, reach),
             Edit::Recall(ref recall) => self.recall(recall),
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Skip(version) => self.skip(version),

@@ -23,6 +23,7 @@ mod roster_edits;
 mod row;
 mod slot_edits;
 mod snapshot;
+mod successions;
 mod uplinks;
 mod versions;
 
@@ -35,6 +36,7 @@ pub use old_addresses::OldAddress;
 pub use recall::Recall;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
+pub use successions::{Reach, Successions};
 pub use versions::{FIRST_VERSION, Outgrown, Versions};
 
 use crate::{Candidate, Exposure, Member, pages::Pages};

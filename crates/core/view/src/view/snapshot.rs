@@ -58,7 +58,7 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 type Uplinks = Vec<(PeerId, Uplink)>;
 
 /// Follows those from rules 6 on: the anchors and the first disks. The cold starts and the revoked hosts follow it.
-type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>)>;
+type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>, crate::Successions)>;
 
 /// Follows those.
 type Strains = Vec<(PeerId, Strain)>;
@@ -111,8 +111,11 @@ impl View {
                 bytes = encode(&(&self.body.partings, &self.body.lost_chunks.accepted), bytes);
                 if header.rules >= 6 {
                     let all = (0..).map(PeerId).zip(members.iter());
-                    let all = all.map(|(peer, it)| (peer, it.anchor.clone(), it.first_disk));
-                    let places = all.filter(|it| it.1.is_some() || it.2.is_some());
+                    let all = all.map(|(peer, it)| {
+                        (peer, it.anchor.clone(), it.first_disk, it.successions.clone())
+                    });
+                    let places =
+                        all.filter(|it| it.1.is_some() || it.2.is_some() || !it.3.is_empty());
                     bytes = encode(&(places.collect::<Places>(), &self.body.beginnings), bytes);
                     bytes = encode(&self.body.revoked, bytes);
                     let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink.strain));
@@ -194,12 +197,13 @@ impl View {
             let places: Places;
             ((places, beginnings, revoked), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
-            for (peer, anchor, first_disk) in places {
+            for (peer, anchor, first_disk, successions) in places {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the place of no member".into()));
                 }
                 let member = members.get_mut(peer.0);
                 (member.anchor, member.first_disk) = (anchor, first_disk);
+                member.successions = successions;
             }
             let strains: Strains;
             (strains, rest) = take_addition(rest, &header).map_err(damaged)?;
@@ -330,6 +334,7 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         ^ member.owes.map_or(0, |it| term(id, &("owes", it), scratch))
         ^ member.anchor.as_ref().map_or(0, |it| term(id, &("dns", it), scratch))
         ^ member.first_disk.map_or(0, |it| term(id, &("disk", it), scratch))
+        ^ member.successions.iter().fold(0, |sum, it| sum ^ term(id, &("after", it), scratch))
         ^ if member.may_be_dead { term(id, &"dead", scratch) } else { 0 }
 }
 
