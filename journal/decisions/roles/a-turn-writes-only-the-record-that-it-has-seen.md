@@ -50,3 +50,17 @@ In `wardrobe.rs`, which now also copies in one call and discards in the next, 5,
 **A wrong guess.** A record that came back unchanged from a step counted as a second one, so the call could store neither. Equal texts that a call is given are now one record.
 
 The rule deletes the likenesses, the records that a call still holds, and the mark on a step's result.
+
+## Cost
+
+A turn with no unknown field no longer builds and drops the empty tables, which now lie behind one pointer. These are instructions for a call and its writes, by callgrind over 500 calls of `benches/turns.rs` in the dev profile, with only this change undone.
+
+| | Before | After | |
+|---|---|---|---|
+| A list's append | 22,038 | 21,241 | −3.6% |
+| A counter's add | 19,963 | 19,176 | −3.9% |
+| An edit of a record in a map | 28,358 | 27,742 | −2.2% |
+| A record that is replaced unread | 27,871 | 26,511 | −4.9% |
+| An edit of 100 records | 1,020,530 | 1,035,613 | +1.5% |
+
+That is about 800 of the 1,000 instructions that the earlier rule had added to a plain turn.
