@@ -1,6 +1,7 @@
 //! What an older copy has, so that a fetch moves only the rest, and changes only what it saw.
 
 use super::folder::{Folder, is_unfinished, modified, name_in, split};
+use super::large;
 use super::notes::Notes;
 use super::off_thread;
 use super::scan::{Reader, Scan};
@@ -8,16 +9,21 @@ use super::swaps::Swaps;
 use crate::Client;
 use anyhow::{Context, ensure};
 use rustix::fs::Stat;
-use selvedge_dataset::{Chunk, Entry, Error, Fabric, Kind, Modified, Node, Result, Sink};
+use selvedge_dataset::{
+    Chunk, Content, Cuts, Entry, Error, Fabric, Kind, Modified, Node, Result, Sink, Totals,
+};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash};
 use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::{ffi::OsStrExt, fs::FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
+use tokio::sync::oneshot;
 
 /// Stands for what must differ from all that a version can have.
 static UNLIKE_ANY: LazyLock<Kind> = LazyLock::new(|| {
@@ -27,6 +33,9 @@ static UNLIKE_ANY: LazyLock<Kind> = LazyLock::new(|| {
 /// A fetch that was cut short keeps the folder's lock until its last writes have ended.
 const LOCK_TRIES: usize = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
+
+/// The most pieces of the copy that one job reads.
+const BATCH: usize = 16;
 
 /// The folder that is fetched into, as it was found.
 pub struct Copy {
@@ -39,7 +48,12 @@ pub struct Copy {
     /// Whether it must destroy nothing that may be the user's.
     pub is_sparing: bool,
     found: Found,
+    /// The pieces that the next job is to read.
+    wanted: Mutex<Vec<Wanted>>,
 }
+
+/// A piece, room for it, and who waits for it.
+type Wanted = (Hash, Vec<u8>, oneshot::Sender<Option<Bytes>>);
 
 /// What a fetch is of.
 pub struct Scope {
@@ -79,6 +93,16 @@ struct Found {
     paths: Vec<Box<[u8]>>,
 }
 
+impl Found {
+    fn add_piece(&mut self, hash: Hash, path: &[u8], place: Range<u64>) {
+        if self.paths.last().is_none_or(|last| **last != *path) {
+            self.paths.push(path.into());
+        }
+        let (bytes, path) = ((place.end - place.start) as u32, self.paths.len() as u32 - 1);
+        self.pieces.push(Piece { hash, offset: place.start, bytes, path });
+    }
+}
+
 struct Piece {
     hash: Hash,
     offset: u64,
@@ -101,7 +125,13 @@ pub fn content_of(kind: &Kind) -> Hash {
 
 /// Reads the [content](content_of) of `name`.
 pub fn content_at(folder: &Folder, name: &[u8]) -> Hash {
-    let hash = |file| Some(Hash(blake3::Hasher::new().update_reader(file).ok()?.finalize().into()));
+    let hash = |file: File| match file.metadata().ok()?.len() {
+        size if size > large::BYTES => {
+            let (hash, _) = large::read(&file, size, None).ok()?;
+            (file.metadata().ok()?.len() == size).then_some(hash)
+        }
+        _ => Some(Hash(blake3::Hasher::new().update_reader(file).ok()?.finalize().into())),
+    };
     let link = || Some(content_of(&Kind::Link(folder.target(name).ok()?.into())));
     folder.read_regular(name).map_or_else(link, hash).unwrap_or_else(|| content_of(&UNLIKE_ANY))
 }
@@ -147,21 +177,32 @@ impl Survey<'_> {
 
 impl Sink for Survey<'_> {
     fn chunk(&mut self, Chunk { hash, bytes, path, offset }: Chunk) -> Result {
-        let Found { facts, pieces, paths, .. } = &mut self.found;
-        let Some(offset) = offset else {
-            facts.push(fact(path, "page", &[&hash.0]));
-            return Ok(());
-        };
-        if paths.last().is_none_or(|last| **last != *path) {
-            paths.push(path.into());
+        match offset {
+            Some(at) => self.found.add_piece(hash, path, at..at + bytes.len() as u64),
+            None => self.found.facts.push(fact(path, "page", &[&hash.0])),
         }
-        let (bytes, path) = (bytes.len() as u32, paths.len() as u32 - 1);
-        pieces.push(Piece { hash, offset, bytes, path });
         Ok(())
     }
 }
 
 impl Reader for Survey<'_> {
+    /// It makes no list, so the pages above the file are read, and it is compared by its hash.
+    fn read_large(&mut self, file: &File, path: &[u8], stat: &Stat) -> Option<io::Result<Kind>> {
+        let bytes = Some(stat.st_size as u64).filter(|&it| it > large::BYTES)?;
+        Some(large::read(file, bytes, Some(Cuts::STANDARD)).map(|(hash, pieces)| {
+            pieces.into_iter().for_each(|(hash, place)| self.found.add_piece(hash, path, place));
+            let list = Node {
+                hash: content_of(&UNLIKE_ANY),
+                totals: Totals { bytes, ..Totals::default() },
+            };
+            let is_executable = stat.st_mode & 0o100 != 0;
+            Kind::File(selvedge_dataset::File {
+                is_executable,
+                content: Content::Listed { hash, list },
+            })
+        }))
+    }
+
     fn note(&mut self, folder: &Folder, path: &[u8], stat: &Stat, entry: &mut Entry) {
         let content = content_of(&entry.kind);
         if let Kind::Folder(_) = entry.kind {
@@ -239,7 +280,16 @@ impl Copy {
         found.facts.sort_unstable();
         found.pieces.sort_unstable_by_key(|piece| piece.hash);
         let (swaps, is_sparing) = (Swaps::default(), scope.is_sparing);
-        Ok(Copy { path, root, unfinished, notes, swaps, is_sparing, found })
+        Ok(Copy {
+            path,
+            root,
+            unfinished,
+            notes,
+            swaps,
+            is_sparing,
+            found,
+            wanted: Mutex::default(),
+        })
     }
 
     pub fn item(&self, path: &[u8]) -> Option<&Item> {
@@ -277,12 +327,42 @@ impl Copy {
         Some(&pieces[pieces.binary_search_by_key(&hash, |piece| piece.hash).ok()?])
     }
 
-    /// Its file may have been replaced since.
-    fn read_piece(&self, hash: Hash, mut bytes: Vec<u8>) -> Option<Bytes> {
-        let piece = self.piece(hash)?;
-        let (folder, name) = split(&self.found.paths[piece.path as usize]);
-        self.root.at(folder).ok()?.read(name).ok()?.read_exact_at(&mut bytes, piece.offset).ok()?;
-        (Hash::of(&bytes) == hash).then(|| bytes.into())
+    /// Reads a piece, in one job with all that are asked for before that begins.
+    async fn read_piece(self: &Arc<Self>, hash: Hash) -> Option<Bytes> {
+        // Made here, or the allocator would keep such memory for each thread.
+        let (room, (sender, read)) =
+            (vec![0; self.piece(hash)?.bytes as usize], oneshot::channel());
+        let is_first = {
+            let mut wanted = self.wanted.lock().unwrap();
+            wanted.push((hash, room, sender));
+            wanted.len() % BATCH == 1
+        };
+        if is_first {
+            let copy = self.clone();
+            tokio::spawn(off_thread(move || copy.read_wanted()));
+        }
+        read.await.ok()?
+    }
+
+    /// Their files may have been replaced since.
+    fn read_wanted(&self) {
+        let batch = {
+            let mut wanted = self.wanted.lock().unwrap();
+            let most = wanted.len().min(BATCH);
+            Vec::from_iter(wanted.drain(..most))
+        };
+        let mut open = None;
+        let mut read = |hash, mut bytes: Vec<u8>| {
+            let piece = self.piece(hash)?;
+            if open.as_ref().is_none_or(|(path, _)| *path != piece.path) {
+                let (folder, name) = split(&self.found.paths[piece.path as usize]);
+                open = Some((piece.path, self.root.at(folder).ok()?.read(name).ok()?));
+            }
+            open.as_ref()?.1.read_exact_at(&mut bytes, piece.offset).ok()?;
+            (Hash::of(&bytes) == hash).then(|| bytes.into())
+        };
+        let all = Vec::from_iter(batch.into_iter().map(|(hash, room, to)| (read(hash, room), to)));
+        all.into_iter().for_each(|(bytes, to)| drop(to.send(bytes)));
     }
 }
 
@@ -293,11 +373,7 @@ pub struct Beside(pub Client, pub Arc<Copy>);
 impl Fabric for Beside {
     async fn execute(&self, operation: Operation) -> Outcome {
         if let Operation::Get(hash) = operation
-            && let Some(piece) = self.1.piece(hash)
-            // Made here, or the allocator would keep such memory for each thread.
-            && let buffer = vec![0; piece.bytes as usize]
-            && let copy = self.1.clone()
-            && let Some(bytes) = off_thread(move || copy.read_piece(hash, buffer)).await
+            && let Some(bytes) = self.1.read_piece(hash).await
         {
             return Ok(Done::Chunk(bytes));
         }

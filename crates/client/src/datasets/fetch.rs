@@ -575,7 +575,7 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
         let window = Kind::File(file.clone()).totals().chunks.clamp(1, 2 * file::WINDOW as u64);
         let _room = self.pieces.acquire_many(window as u32).await?;
         let pieces = self.datasets.read(file, 0..file.bytes(), window as usize).await?;
-        let (mut pieces, mut left, mut open) = (pieces.ready_chunks(16), file.bytes(), None);
+        let (mut pieces, mut left, mut open) = (pieces.ready_chunks(32), file.bytes(), None);
         loop {
             let some: Vec<_> =
                 pieces.next().await.into_iter().flatten().collect::<Result<_, _>>()?;

@@ -5,6 +5,7 @@ mod drafts;
 mod fetch;
 mod files;
 mod folder;
+mod large;
 mod leftovers;
 mod looks;
 mod notes;

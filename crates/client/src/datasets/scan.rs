@@ -9,7 +9,7 @@ use selvedge_types::Bytes;
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::{self, Read, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -31,6 +31,11 @@ pub trait Reader: Sink {
 
     /// What `path` is known to have, which is then not read.
     fn recall(&mut self, _path: &[u8], _stat: &Stat) -> Option<Kind> {
+        None
+    }
+
+    /// Reads a large file in a way of its own, if it has one.
+    fn read_large(&mut self, _file: &File, _path: &[u8], _stat: &Stat) -> Option<io::Result<Kind>> {
         None
     }
 
@@ -118,6 +123,12 @@ impl<'a, R: Reader> Scan<'a, R> {
 
     fn file(&mut self, folder: &Folder, name: &[u8], path: &[u8], stat: &Stat) -> Result<Kind> {
         let mut file = folder.read(name).map_err(|why| self.fault(path, why))?;
+        if let Some(kind) = self.reader.read_large(&file, path, stat) {
+            return match fstat(&file).is_ok_and(|now| stamp(&now) == stamp(stat)) {
+                true => kind.map_err(|why| self.fault(path, why)),
+                false => Err(self.fault(path, CHANGED)),
+            };
+        }
         let mut builder = FileBuilder::new(Cuts::STANDARD, path);
         self.read_through(&mut file, path, stat, |bytes, reader| {
             builder.write(bytes, reader)?;

@@ -25,12 +25,13 @@ impl Cuts {
     /// Makes deep trees of a few kilobytes, for tests.
     pub const TINY: Cuts = Cuts { inline: 32, piece: 512, page: 384 };
 
-    pub(crate) fn largest_piece(&self) -> usize {
+    /// No piece is longer.
+    pub fn largest_piece(&self) -> usize {
         3 * self.piece
     }
 
     /// The length of the first piece of `rest`, which ends the file or fills the largest piece.
-    pub(crate) fn first_piece(&self, rest: &[u8]) -> usize {
+    pub fn first_piece(&self, rest: &[u8]) -> usize {
         let (least, most) = (self.piece / 2, self.largest_piece());
         FastCDC::with_level(rest, least, self.piece, most, Normalization::Level2)
             .cut(0, rest.len())
