@@ -19,7 +19,7 @@ const LARGEST: usize = 384 << 10;
 #[derive(Default)]
 pub struct Sharing(Mutex<Weak<Reads>>, OnceLock<Arc<Pages>>);
 
-/// The pages and lists that are read most, decoded. None ever changes, so time plays no part.
+/// What small reads need most, for any thread. None ever changes, so time plays no part.
 pub struct Pages(Mutex<Memory<Decoded>>);
 
 impl Pages {
@@ -28,7 +28,7 @@ impl Pages {
     }
 
     pub fn offer(&self, hash: Hash, decoded: Decoded) {
-        lock(&self.0).offer(hash, decoded.bytes() as u32, Time::NEVER, || decoded);
+        lock(&self.0).offer(hash, decoded.bytes() as u32, Time::NEVER, || decoded.detached());
     }
 }
 

@@ -1,16 +1,16 @@
-//! Pages and lists as readers use them, so that one who reads often need decode each only once.
+//! Chunks as readers use them, so that one who reads often need fetch and decode each only once.
 
 use crate::page::Page;
 use crate::{Branch, Datasets, Entry, Error, Result, Store};
 use alloc::{format, sync::Arc, vec::Vec};
 use core::ops::Range;
-use selvedge_types::Hash;
+use selvedge_types::{Bytes, Hash};
 use selvedge_types::file::{ChunkList, FileError, Part};
 
 /// What the allocator adds to the two fields of an entry or a branch.
 const OVERHEAD: usize = 48;
 
-/// A chunk that has been checked to be a page or a list.
+/// A page, a list, or a piece that a small read has needed.
 #[derive(Clone, Debug)]
 pub struct Decoded {
     form: Form,
@@ -21,12 +21,21 @@ pub struct Decoded {
 enum Form {
     Page(Arc<Page>),
     List(Arc<List>),
+    Piece(Bytes),
 }
 
 impl Decoded {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The same in memory of its own. A piece may be a slice of a far larger buffer.
+    pub fn detached(mut self) -> Decoded {
+        if let Form::Piece(bytes) = &mut self.form {
+            *bytes = Bytes::copy_from_slice(bytes);
+        }
+        self
     }
 }
 
@@ -67,6 +76,15 @@ impl<S: Store> Datasets<S> {
         };
         let fits = branch.is_none_or(|(height, it)| page.height() == height && page.spans(&it));
         fits.then_some(page).ok_or_else(broken)
+    }
+
+    pub(crate) async fn piece(&self, hash: Hash) -> Result<Bytes> {
+        if let Some(Decoded { form: Form::Piece(piece), .. }) = self.0.recalled(&hash) {
+            return Ok(piece);
+        }
+        let piece = self.chunk(hash).await?;
+        self.0.note(hash, Decoded { form: Form::Piece(piece.clone()), bytes: piece.len() });
+        Ok(piece)
     }
 
     async fn chunk_list(&self, hash: Hash) -> Result<Arc<List>> {

@@ -176,7 +176,7 @@ impl<S: Store> Datasets<S> {
                 }
             }
         };
-        match self.chunk(piece.hash).await? {
+        match self.piece(piece.hash).await? {
             bytes if bytes.len() as u64 == piece.bytes => Ok(Some(cut(&bytes, range))),
             _ => Err(FileError::Mismatch(piece.hash).into()),
         }

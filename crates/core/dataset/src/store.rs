@@ -96,12 +96,12 @@ pub trait Fabric: Clone + Send + Sync {
         async { None }
     }
 
-    /// A page or a list that it has been given to remember.
+    /// A chunk that it has been given to remember.
     fn recall(&self, _hash: &Hash) -> Option<Decoded> {
         None
     }
 
-    /// Takes a page or a list that a reader has needed. It may forget it at any time.
+    /// Takes a chunk that a reader has needed. It may forget it at any time.
     fn remember(&self, _hash: Hash, _decoded: Decoded) {}
 }
 
