@@ -4,8 +4,8 @@ use crate::page::Page;
 use crate::{Branch, Datasets, Entry, Error, Result, Store};
 use alloc::{format, sync::Arc, vec::Vec};
 use core::ops::Range;
-use selvedge_types::{Bytes, Hash};
 use selvedge_types::file::{ChunkList, FileError, Part};
+use selvedge_types::{Bytes, Hash};
 
 /// What the allocator adds to the two fields of an entry or a branch.
 const OVERHEAD: usize = 48;

@@ -4,11 +4,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A SATA disk's queue is this long. With more, a sync would wait behind them in the kernel.
 const MOST_THREADS: usize = 32;
-const IDLE_LIFE: Duration = Duration::from_secs(10);
+
+/// A thread that is so old ends once it has nothing to do. Only that gives back the memory which
+/// the allocator has kept for it, and a trickle of reads leaves no thread idle for long.
+const LIFE: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 10_000 });
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -55,15 +58,16 @@ impl Readers {
     }
 
     fn work(&self) {
-        while let Some(job) = self.next_job() {
+        let end = Instant::now() + LIFE;
+        while let Some(job) = self.next_job(end.saturating_duration_since(Instant::now())) {
             job();
         }
     }
 
-    fn next_job(&self) -> Option<Job> {
+    fn next_job(&self, patience: Duration) -> Option<Job> {
         let mut queue = self.queue();
         queue.idle += 1;
-        let waited = self.0.1.wait_timeout_while(queue, IDLE_LIFE, |queue| {
+        let waited = self.0.1.wait_timeout_while(queue, patience, |queue| {
             queue.is_waking = false;
             queue.jobs.is_empty()
         });
@@ -90,4 +94,17 @@ impl QueuePlace<'_> {
         queue.jobs.push_back(Box::new(job));
         wake_one(queue, has_jobs);
     }
+}
+
+#[test]
+fn a_trickle_of_reads_keeps_no_thread_for_good() {
+    let (readers, (sender, ran)) = (Readers::default(), std::sync::mpsc::channel());
+    let next = |_| {
+        let sender = sender.clone();
+        readers.reserve().unwrap().run(move || sender.send(std::thread::current().id()).unwrap());
+        std::thread::sleep(LIFE / 10);
+        ran.recv().unwrap()
+    };
+    let threads = Vec::from_iter((0..40).map(next));
+    assert!(threads[..5].iter().all(|it| !threads[35..].contains(it)));
 }
