@@ -13,6 +13,7 @@ use selvedge_types::{Duration, SmolStr, net::Access, op_id::Patron};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::{Instant, SystemTime};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 
@@ -140,10 +141,16 @@ impl Catalogs {
     pub async fn follow(self: Arc<Self>) {
         self.has_served.notified().await;
         let watch = async {
-            let mut misses = 0_u32;
+            let (mut misses, mut looked) = (0_u32, (Instant::now(), SystemTime::now()));
             loop {
                 tokio::time::sleep(LOOK).await;
                 misses = if self.has_majority().await { 0 } else { misses.saturating_add(1) };
+                // Only the wall clock counts the time for which a machine sleeps.
+                let (steady, wall) =
+                    std::mem::replace(&mut looked, (Instant::now(), SystemTime::now()));
+                if steady.elapsed().max(wall.elapsed().unwrap_or_default()) > RENEWAL {
+                    lock(&self.served).doubt_all();
+                }
                 self.is_cut_off.store(misses >= LOOKS, Relaxed);
             }
         };

@@ -18,6 +18,8 @@ A version stands only while the last such answer was yes. If a catalog is silent
 
 The gateway counts as cut off after three looks, a second apart, have found no majority, and it looks again for each read. One look would not do: a process that was paused for an hour wakes with no majority, in a fabric that it can reach.
 
+A gap of over 4 s between two looks, by either clock, ends the standing of all versions until their catalogs have answered again. The first version lacked that, and an independent check paused a gateway, closed a dataset, and woke the gateway with no line. It served the dataset, however long the pause had been.
+
 ## What it means
 
 - A retirement, `--private` or takedown that is acknowledged elsewhere during the cut does not bind this gateway until it is in contact again. From then on every read asks the catalog.

@@ -1,7 +1,7 @@
 //! The public versions that a gateway has served, so that it can go on while it is cut off.
 //!
 //! **A version stands only if the catalog's latest word on it was that it is kept and public, and the
-//! catalog has not been silent since while most of the fabric was in reach.**
+//! catalog has not been silent since while most of the fabric was in reach, nor the gateway stood still.**
 
 use crate::catalog::catalog_of;
 use crate::{Catalog, Dataset, Result};
@@ -34,7 +34,7 @@ pub struct Served {
 }
 
 /// A question to one catalog about all that is known of its datasets.
-pub struct Renewal(Vec<Key>);
+pub struct Renewal(Vec<Key>, Sent);
 
 impl Renewal {
     /// What to ask.
@@ -86,23 +86,35 @@ impl Served {
 
     /// The questions that keep it all up to date.
     pub fn renewals(&mut self) -> Vec<Renewal> {
-        let mut each = BTreeMap::<_, Vec<_>>::new();
+        let (mut each, sent) = (BTreeMap::<_, Vec<_>>::new(), self.send());
         self.known
             .keys()
             .for_each(|it| each.entry(catalog_of(&it.0)).or_default().push(it.clone()));
-        Vec::from_iter(each.into_values().map(Renewal))
+        Vec::from_iter(each.into_values().map(|keys| Renewal(keys, sent)))
     }
 
     /// Takes the end of such a question, and whether most of the fabric is in reach by now.
-    pub fn renew(&mut self, Renewal(keys): Renewal, answer: Result<Vec<bool>>, is_linked: bool) {
+    pub fn renew(
+        &mut self,
+        Renewal(keys, sent): Renewal,
+        answer: Result<Vec<bool>>,
+        is_linked: bool,
+    ) {
+        let is_fresh = sent > self.doubted;
         for (at, key) in keys.iter().enumerate() {
             match (answer.as_ref().map(|it| it.get(at)), self.known.get_mut(key)) {
-                (Ok(Some(true)), Some(known)) => known.stands = true,
+                (Ok(Some(true)), Some(known)) => known.stands |= is_fresh,
                 (Ok(_), Some(_)) => (_, self.doubted) = (self.known.remove(key), self.last),
                 (Err(_), Some(known)) => known.stands &= !is_linked,
                 (_, None) => {}
             }
         }
+    }
+
+    /// Takes word that the gateway has stood still, and so may have missed any change.
+    pub fn doubt_all(&mut self) {
+        self.known.values_mut().for_each(|it| it.stands = false);
+        self.doubted = self.last;
     }
 
     /// The version, if it may be served with no word from its catalog.

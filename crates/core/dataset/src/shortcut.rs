@@ -1,8 +1,9 @@
 //! Lets a commit's audit pass over what an earlier audit has found whole under the same pin.
 //!
 //! A chunk that its holders have confirmed under a live pin stays with them, unless it is taken down,
-//! or one of them meets damage, goes away or starts again. Each peer counts all of that for itself. A
-//! *witness* is a hash of what all peers say, taken before the audit asks about any chunk.
+//! moves, or one of them meets damage, goes away or starts again. Each peer tells of all that, in a way
+//! that never returns to an earlier answer. A *witness* is a hash of what all peers say, taken before the
+//! audit asks about any chunk.
 //!
 //! **An audit passes over a chunk only if a whole tree names it, and the witness is still that tree's.**
 

@@ -367,11 +367,9 @@ impl PeerState {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
                 let process = self.membership.stamp(cx.now).clock;
-                serde_json::to_vec(&(
-                    process,
-                    store.chunks.store().mishaps(),
-                    store.view.takedowns(),
-                ))
+                // Peers may take chunks and be lost between two questions, which only the view shows.
+                let view = (store.view.placement_digest(), store.view.takedowns());
+                serde_json::to_vec(&(process, store.chunks.store().mishaps(), view))
             }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {

@@ -277,3 +277,22 @@ fn a_site_that_is_cut_off_serves_the_public_versions_that_it_has_served() {
     });
     eventually("the end of the cut", || status_of(&fabric, "/d/open/1/f") == "401");
 }
+
+#[test]
+fn a_gateway_that_wakes_with_no_line_serves_nothing_that_it_has_not_checked() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3", "--sites", "3"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/f"), "text").unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    assert_eq!(status_of(&fabric, "/d/obs/1/f"), "200");
+    fabric.pause(0);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    eventually("the change", || {
+        fabric.run(&["dataset", "set", "obs", "--private"]).status.success()
+    });
+    (1..3).for_each(|peer| fabric.pause(peer));
+    fabric.signal(0, "CONT");
+    let status = status_of(&fabric, "/d/obs/1/f");
+    (1..3).for_each(|peer| fabric.signal(peer, "CONT"));
+    assert_ne!(status, "200");
+}

@@ -157,6 +157,22 @@ fn a_commit_asks_only_about_its_change_until_a_peer_has_had_a_mishap() {
     }
 }
 
+#[test]
+fn a_peer_that_comes_and_goes_between_two_commits_is_a_mishap() {
+    let mut fabric = fabric();
+    let stop = |fabric: &mut Fabric| {
+        fabric.peers[PEERS - 1] = None;
+        fabric.wait(20);
+    };
+    stop(&mut fabric);
+    commit_files(&mut fabric, 0, 100).unwrap();
+    assert!(commit_files(&mut fabric, 100, 101).unwrap() < 20);
+    fabric.start(PEERS - 1);
+    fabric.wait(20);
+    stop(&mut fabric);
+    assert!(commit_files(&mut fabric, 101, 102) > Some(200), "the witness has come back");
+}
+
 /// Of two versions, one loses a chunk, and the other, which has this `number`, is then retired.
 fn retire_beside_a_loss(number: u8, lost: usize) -> (Fabric, Hash, Bytes) {
     let mut fabric = fabric();
