@@ -150,6 +150,7 @@ impl From<selvedge_dataset::Error> for Error {
             _ if error.is_outdated() => {
                 Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", error)
             }
+            _ if error.is_conflict() => Error::new(StatusCode::CONFLICT, "conflict", error),
             NotFound(cause) => Error::not_found(cause),
             Retired(cause) => Error::new(StatusCode::GONE, "retired", cause),
             Invalid(cause) => Error::invalid(cause),

@@ -76,7 +76,32 @@ class Datasets:
         without `allow_empty`, since that is also what a bare mount point has.
         """
         terms = {"keep": keep, "public": public, "quota": quota, "allow_empty": allow_empty or None}
-        draft = self._draft(_changing(name, "/draft", **terms), tree)
+        return self._commit(name, self._draft(_changing(name, "/draft", **terms), tree))
+
+    def commit(
+        self,
+        name: str,
+        put: Tree | None = None,
+        *,
+        delete: Iterable[str] = (),
+        base: int | None = None,
+        keep: int | None = None,
+        allow_empty: bool = False,
+    ) -> int:
+        """Makes the next version from the latest, and gives its number.
+
+        It deletes some paths, and then merges in a folder or a mapping of paths to bytes. If
+        another commit has changed one of those paths since `base`, or since this one began, it
+        raises a `RequestError` whose code is `conflict`.
+        """
+        paths = [delete] if isinstance(delete, str) else delete
+        terms = {"merge": True, "base": base, "keep": keep, "allow_empty": allow_empty or None}
+        path = _changing(name, "/draft", **terms) + "".join(
+            f"&delete={segment(it)}" for it in paths
+        )
+        return self._commit(name, self._draft(path, {} if put is None else put))
+
+    def _commit(self, name: str, draft: dict[str, Any]) -> int:
         answer = self._change(
             name,
             lambda revision: self._transport.request(
@@ -109,6 +134,22 @@ class Datasets:
         """Ends a version for good, which frees what no other has."""
         path = f"/v1/datasets/{segment(name)}/{int(version)}"
         self._ask("DELETE", name, lambda revision: f"{path}?revision={revision}", retired=version)
+
+    def tag(self, name: str, version: int, tag: str) -> None:
+        """Names a version, which is then never retired, and can be read as `NAME@TAG`."""
+        step = f"/tags/{segment(tag)}"
+        self._ask("PUT", name, lambda it: _changing(name, step, version=version, revision=it))
+
+    def untag(self, name: str, tag: str) -> None:
+        """Removes a tag, if the dataset has it."""
+        self._ask("DELETE", name, lambda it: _changing(name, f"/tags/{segment(tag)}", revision=it))
+
+    def tags(self, name: str) -> dict[str, int]:
+        """Gives a dataset's tags, each with its version."""
+        path = f"/v1/datasets/{segment(name)}/tags"
+        return dict(
+            self._transport.request("GET", path, lambda it: answers.fields(it, "tags"))["tags"]
+        )
 
     def set(self, name: str, *, public: bool | None = None, quota: int | None = None) -> None:
         """Changes who may read a dataset, or the most bytes that it may use."""

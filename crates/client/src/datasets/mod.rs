@@ -9,6 +9,7 @@ mod large;
 mod leftovers;
 mod looks;
 mod notes;
+mod puts;
 mod scan;
 mod source;
 mod swaps;
@@ -16,6 +17,7 @@ mod writers;
 
 pub use fetch::Fetched;
 pub use leftovers::Leftovers;
+pub use puts::Puts;
 pub use source::OnDisk;
 
 use crate::Client;

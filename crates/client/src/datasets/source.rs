@@ -54,7 +54,7 @@ impl OnDisk {
     }
 
     /// Reads the tree between two looks that agree.
-    fn read(&self, listener: &Listener) -> Result<Node> {
+    pub(super) fn read(&self, listener: &Listener) -> Result<Node> {
         let look = || Look::at(&self.root, &mut || check_heard(listener));
         let mut last = look()?;
         for _ in 0..READINGS {
@@ -86,7 +86,7 @@ impl OnDisk {
     }
 }
 
-type Listener = mpsc::Sender<Result<Built>>;
+pub(super) type Listener = mpsc::Sender<Result<Built>>;
 
 /// One reading of the folder. It ends once nobody listens.
 struct Pass<'a> {
@@ -97,7 +97,7 @@ struct Pass<'a> {
     look: &'a mut Look,
 }
 
-fn unheard() -> Error {
+pub(super) fn unheard() -> Error {
     Error::Invalid("the publication has ended".into())
 }
 
@@ -133,12 +133,19 @@ impl Source for OnDisk {
     const IS_DATED: bool = true;
 
     fn build(self) -> impl Stream<Item = Result<Built>> {
-        let (listener, mut built) = mpsc::channel(QUEUED);
-        tokio::task::spawn_blocking(move || {
-            let _unheard = listener.blocking_send(self.read(&listener).map(Built::Root));
-        });
-        stream::poll_fn(move |cx| built.poll_recv(cx))
+        built_by(move |listener| self.read(listener))
     }
+}
+
+/// Has a thread `read` a tree, and gives what it finds.
+pub(super) fn built_by(
+    read: impl FnOnce(&Listener) -> Result<Node> + Send + 'static,
+) -> impl Stream<Item = Result<Built>> {
+    let (listener, mut built) = mpsc::channel(QUEUED);
+    tokio::task::spawn_blocking(move || {
+        let _unheard = listener.blocking_send(read(&listener).map(Built::Root));
+    });
+    stream::poll_fn(move |cx| built.poll_recv(cx))
 }
 
 #[tokio::test]

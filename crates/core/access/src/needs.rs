@@ -14,7 +14,7 @@ const CATALOG: &str = "dataset-catalog";
 const CATALOGS: u8 = 16;
 
 /// The catalog's methods that check a named token's right to the dataset, or that concern none.
-const CATALOG_METHODS: [&str; 17] = [
+const CATALOG_METHODS: [&str; 19] = [
     "abandon",
     "basis",
     "begin",
@@ -30,6 +30,8 @@ const CATALOG_METHODS: [&str; 17] = [
     "retire",
     "revision",
     "set",
+    "tag",
+    "tags",
     "versions",
     "vouches",
 ];

@@ -20,6 +20,58 @@ pub fn check_name(name: &str) -> Result {
     })
 }
 
+/// Says why `tag` can't name a version, if it can't.
+pub(crate) fn check_tag(tag: &str) -> Result {
+    let is_legal =
+        check_name(tag).is_ok() && tag != "latest" && !tag.bytes().all(|it| it.is_ascii_digit());
+    is_legal.then_some(()).ok_or_else(|| {
+        Error::Invalid(format!(
+            "a tag is like a dataset's name, but neither a number nor `latest`; {:?} won't do",
+            &tag[..tag.floor_char_boundary(2 * MAX_NAME_BYTES)]
+        ))
+    })
+}
+
+/// An address whose version may be a tag. [`Datasets::locate`](crate::Datasets::locate) finds its number.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reference {
+    pub(crate) address: Address,
+    pub(crate) tag: Option<String>,
+}
+
+impl Reference {
+    /// `version` is a number, a tag or `latest`.
+    pub fn new(name: &str, version: &str, path: &[u8]) -> Result<Reference> {
+        let tag = check_tag(version).is_ok().then(|| version.into());
+        Ok(Reference {
+            address: Address::new(name, if tag.is_some() { "latest" } else { version }, path)?,
+            tag,
+        })
+    }
+
+    /// Reads `NAME[@VERSION][/PATH]`.
+    pub fn parse(text: &[u8]) -> Result<Reference> {
+        split(text, Reference::new)
+    }
+
+    /// Whether its version is a tag.
+    pub fn has_tag(&self) -> bool {
+        self.tag.is_some()
+    }
+
+    /// Its dataset and its tag, if it has one and no path.
+    pub fn as_tag(&self) -> Option<(&str, &str)> {
+        Some((&self.address.name, self.tag.as_deref().filter(|_| self.address.path.is_empty())?))
+    }
+}
+
+fn split<T>(text: &[u8], new: impl FnOnce(&str, &str, &[u8]) -> T) -> T {
+    let (head, path) = text.split_at(text.iter().take_while(|&&byte| byte != b'/').count());
+    let head = String::from_utf8_lossy(head);
+    let (name, version) = head.split_once('@').unwrap_or((&head, "latest"));
+    new(name, version, path)
+}
+
 /// `NAME[@VERSION][/PATH]`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -48,10 +100,7 @@ impl Address {
 
     /// Reads one whose path need not be UTF-8.
     pub fn parse(text: &[u8]) -> Result<Address> {
-        let (head, path) = text.split_at(text.iter().take_while(|&&byte| byte != b'/').count());
-        let head = String::from_utf8_lossy(head);
-        let (name, version) = head.split_once('@').unwrap_or((&head, "latest"));
-        Address::new(name, version, path)
+        split(text, Address::new)
     }
 }
 

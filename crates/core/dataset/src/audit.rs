@@ -46,11 +46,26 @@ pub(crate) struct Scope {
     /// Has it take a witness, and pass over what it may of the new tree.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hint: Option<Hint>,
+    /// Earlier versions that it counts too, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tagged: Vec<u64>,
 }
 
-/// Reads a scope or a finding, whose last field is left out if it is `None`.
+impl Scope {
+    /// Only its last fields are left out when they are empty.
+    pub fn encode(&self) -> Bytes {
+        let Scope { name, after, last, carry, new, hint, tagged } = self;
+        let bytes = match tagged.is_empty() {
+            true => postcard::to_allocvec(self),
+            false => postcard::to_allocvec(&(name, after, last, carry, new, hint, tagged)),
+        };
+        bytes.expect("it has only encodable fields").into()
+    }
+}
+
+/// Reads a scope or a finding, whose last fields are left out if they are empty.
 pub(crate) fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, RoleError> {
-    postcard::from_bytes(&[bytes, &[0]].concat()).map_err(reject)
+    postcard::from_bytes(&[bytes, &[0; 2]].concat()).map_err(reject)
 }
 
 /// What an audit that has come to its end has counted.
@@ -184,8 +199,9 @@ impl Audit {
             count,
             fault,
         };
-        if audit.scope.after < audit.scope.last {
-            audit.work.push(Step::List(audit.scope.after));
+        let after = audit.scope.tagged.first().map_or(audit.scope.after, |it| it.saturating_sub(1));
+        if after < audit.scope.last {
+            audit.work.push(Step::List(after));
         }
         audit.take_next_tree();
         if audit.work.is_over() { Err(reject("there is nothing to audit")) } else { Ok(audit) }
@@ -304,7 +320,9 @@ impl Audit {
     }
 
     fn on_listed(&mut self, versions: Vec<Version>) {
-        for it in versions.iter().filter(|it| it.number <= self.scope.last) {
+        let Scope { after, last, tagged, .. } = &self.scope;
+        let counts = |number| *after < number && number <= *last || tagged.contains(&number);
+        for it in versions.iter().filter(|it| counts(it.number)) {
             let (kept, payer) =
                 (Some((it.number, it.added)), it.publisher.and_then(|it| it.token()));
             self.trees.push_back(Tree { root: it.root.hash, pin: self.scope.carry, kept, payer });

@@ -187,11 +187,25 @@ impl FolderBuilder {
         };
         let mut node = emit(sink, &self.path, &page.encode(), None)?;
         node.totals = totals.into_iter().fold(node.totals, Totals::plus);
-        if height == self.branches.len() {
-            self.branches.push(Open::default());
-        }
         let (first, last) = page.span().unwrap_or_default();
-        let branch = Branch { first, last: last.clone(), node };
+        self.push_page(height, Branch { first, last, node }, sink)
+    }
+
+    /// Whether a page of this height would begin with the next entry.
+    pub(crate) fn is_between_pages(&self, height: usize) -> bool {
+        self.entries.items.is_empty()
+            && self.branches.iter().take(height).all(|it| it.items.is_empty())
+    }
+
+    /// Adds a whole page, [between](Self::is_between_pages) two others.
+    pub(crate) fn push_page(
+        &mut self,
+        height: usize,
+        branch: Branch,
+        sink: &mut dyn Sink,
+    ) -> Result {
+        self.branches.resize_with(self.branches.len().max(height + 1), Open::default);
+        let last = branch.last.clone();
         match self.branches[height].push(&self.cuts, height + 1, &last, branch) {
             true => self.close(height + 1, sink),
             false => Ok(()),

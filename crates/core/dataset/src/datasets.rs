@@ -1,7 +1,9 @@
 //! What the catalogs are asked.
 
 use crate::catalog::{Basis, CATALOGS, OUTDATED, PAGE};
-use crate::{Catalog, Dataset, Error, Result, Settings, Store, Version, check_name};
+use crate::{
+    Address, Catalog, Dataset, Error, Reference, Result, Settings, Store, Version, check_name,
+};
 use alloc::{format, string::String, vec::Vec};
 use futures_util::future::{join_all, try_join_all};
 use selvedge_types::Duration;
@@ -116,6 +118,39 @@ impl<S: Store> Datasets<S> {
             self.0.call(Catalog::of(name).retire(name.into(), version, basis))
         })
         .await
+    }
+
+    /// Names a version, which is then never retired. A tag that names another is not moved.
+    pub async fn tag(&self, name: &str, version: u64, tag: &str) -> Result {
+        self.set_tag(name, tag, Some(version)).await
+    }
+
+    /// Removes a tag, if the dataset has it.
+    pub async fn untag(&self, name: &str, tag: &str) -> Result {
+        self.set_tag(name, tag, None).await
+    }
+
+    async fn set_tag(&self, name: &str, tag: &str, version: Option<u64>) -> Result {
+        check_name(name).and(crate::address::check_tag(tag))?;
+        self.change(name, |basis| {
+            self.0.call(Catalog::of(name).tag(name.into(), tag.into(), version, basis))
+        })
+        .await
+    }
+
+    /// A dataset's tags, each with its version.
+    pub async fn tags(&self, name: &str) -> Result<Vec<(String, u64)>> {
+        check_name(name)?;
+        self.0.call(Catalog::of(name).tags(name.into(), None)).await
+    }
+
+    /// The address, with its tag's number in place of that.
+    pub async fn locate(&self, Reference { address, tag }: Reference) -> Result<Address> {
+        let (Some(tag), name) = (tag, &address.name) else { return Ok(address) };
+        let found =
+            self.0.call(Catalog::of(name).tags(name.clone(), Some(tag.clone()))).await?.pop();
+        let found = found.ok_or_else(|| Error::NotFound(format!("{name} has no tag {tag}")))?;
+        Ok(Address { version: Some(found.1), ..address })
     }
 
     /// Changes a dataset's settings.

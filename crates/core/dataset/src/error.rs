@@ -10,6 +10,12 @@ use selvedge_types::request::Refusal;
 /// How a catalog refuses to resolve a version that it may once have had.
 pub(crate) const NOT_KEPT: &str = "that version is no longer kept";
 
+/// How it refuses an edit that was laid over another version than the latest.
+pub(crate) const MOVED: &str = "another version has become the latest since this edit was made";
+
+/// How the refusal of an edit begins that can't be laid over the latest version.
+const CONFLICT: &str = "this commit conflicts with another, so nothing was published: ";
+
 /// The result of anything done to a dataset.
 pub type Result<T = (), E = Error> = core::result::Result<T, E>;
 
@@ -40,6 +46,19 @@ impl Error {
     /// Whether a change was refused because its [`Basis`](crate::Basis) has passed.
     pub fn is_outdated(&self) -> bool {
         matches!(self, Error::Role(RoleError::Rejected(cause)) if cause == crate::OUTDATED)
+    }
+
+    /// Whether an [edit](crate::Datasets::edit) was refused because another had changed one of its paths.
+    pub fn is_conflict(&self) -> bool {
+        matches!(self, Error::Role(RoleError::Rejected(cause)) if cause.starts_with(CONFLICT))
+    }
+
+    pub(crate) fn conflict(cause: &str) -> Error {
+        RoleError::Rejected(format!("{CONFLICT}{cause}")).into()
+    }
+
+    pub(crate) fn has_moved(&self) -> bool {
+        matches!(self, Error::Role(RoleError::Rejected(cause)) if cause == MOVED)
     }
 
     /// Whether this is a catalog's answer about a version that it no longer keeps.

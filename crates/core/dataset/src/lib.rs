@@ -8,6 +8,7 @@
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `sieve`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
+//! | `edit`, `graft` | Making a version by changing some files of the latest |
 //! | `read`, `decoded` | Looking up, listing and reading |
 //! | `links` | The same with links followed, for HTTP and S3 |
 //! | `served` | What a gateway goes on serving while it is cut off |
@@ -31,8 +32,10 @@ mod dates;
 mod decoded;
 mod described;
 mod distinct;
+mod edit;
 mod error;
 mod files;
+mod graft;
 mod kept;
 mod keys;
 mod links;
@@ -46,7 +49,7 @@ mod store;
 mod survey;
 mod tree;
 
-pub use address::{Address, check_name};
+pub use address::{Address, Reference, check_name};
 pub use audit::Audit;
 pub use build::{Chunk, FileBuilder, FolderBuilder, Sink, check_depth};
 pub use catalog::{Basis, Catalog, Dataset, OUTDATED, Settings, Version};
@@ -55,6 +58,7 @@ pub use datasets::Datasets;
 pub use dates::{Dates, Fallbacks};
 pub use decoded::Decoded;
 pub use described::{Described, escape};
+pub use edit::{Change, Edit};
 pub use error::{Error, Result};
 pub use files::Files;
 pub use kept::Pages;

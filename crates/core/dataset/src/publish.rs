@@ -3,7 +3,7 @@
 //! It asks the holders about each chunk that it does not send, unless the catalog vouches for the
 //! base and that has the chunk. The commit's audit takes its word for nothing.
 
-use crate::catalog::{Commit, Draft, LEASE, TRY_AGAIN};
+use crate::catalog::{Commit, Draft, LEASE, Receipt, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
 use crate::{Catalog, Chunk, Datasets, Error, Kind, Node, Result, Settings, Store, Version};
@@ -116,6 +116,16 @@ fn no_root() -> Error {
     Error::Invalid("the tree ended before its root".into())
 }
 
+/// Builds a tree, and stores none of it.
+pub(crate) async fn root_of(source: impl Source) -> Result<Node> {
+    let mut built = pin!(source.build());
+    loop {
+        if let Built::Root(root) = built.try_next().await?.ok_or_else(no_root)? {
+            return Ok(root);
+        }
+    }
+}
+
 fn taken_down(what: &str, path: &[u8]) -> Error {
     let path = String::from_utf8_lossy(if path.is_empty() { b"." } else { path });
     Error::Invalid(format!(
@@ -133,7 +143,7 @@ pub struct Options {
 }
 
 impl Options {
-    fn begin(&self, name: &str) -> Result<Call<Draft>> {
+    pub(crate) fn begin(&self, name: &str) -> Result<Call<Draft>> {
         crate::check_name(name)?;
         if self.keep == Some(0) {
             return Err(Error::Invalid("keep at least 1 version".into()));
@@ -151,18 +161,16 @@ impl<S: Store> Datasets<S> {
         options: Options,
         key: SmolStr,
     ) -> Result<Version> {
-        check_key(&key).map_err(Error::Invalid)?;
-        let receipt = Catalog::of(name).receipt(name.into(), key.clone().into());
-        let Some(receipt) = self.0.call(receipt).await? else {
+        let Some(receipt) = self.receipt(name, &key).await? else {
             let commit = self.prepare(name, source, options).await?;
             return self.commit(Commit { key: Some(key.into()), ..commit }).await;
         };
-        let mut built = pin!(source.build());
-        loop {
-            if let Built::Root(root) = built.try_next().await?.ok_or_else(no_root)? {
-                return Ok(receipt.answer(root, options.keep, options.settings)?);
-            }
-        }
+        Ok(receipt.answer(root_of(source).await?, options.keep, options.settings)?)
+    }
+
+    pub(crate) async fn receipt(&self, name: &str, key: &str) -> Result<Option<Receipt>> {
+        check_key(key).map_err(Error::Invalid)?;
+        self.0.call(Catalog::of(name).receipt(name.into(), key.into())).await
     }
 
     /// Makes `source` the next version of `name`. Readers see all of it or none, whatever fails.
@@ -192,7 +200,15 @@ impl<S: Store> Datasets<S> {
 
     /// The second half. A repeat gives the same version.
     pub async fn commit(&self, commit: Commit) -> Result<Version> {
-        match self.send_commit(&commit).await {
+        self.end_commit(&commit, self.send_commit(&commit).await).await
+    }
+
+    pub(crate) async fn end_commit(
+        &self,
+        commit: &Commit,
+        sent: Result<Version>,
+    ) -> Result<Version> {
+        match sent {
             // The draft keeps its audit for the next try.
             refused @ Err(Error::Fabric(Failure::Refused { .. })) => refused,
             Err(error) => Err(self.give_up(&commit.draft, commit.added, error).await),
@@ -200,7 +216,7 @@ impl<S: Store> Datasets<S> {
         }
     }
 
-    async fn fill(
+    pub(crate) async fn fill(
         &self,
         mut draft: Draft,
         source: impl Source,
@@ -209,20 +225,14 @@ impl<S: Store> Datasets<S> {
         let Options { keep, settings } = options;
         draft.quota = settings.quota.unwrap_or(draft.quota);
         let (mut added, allows_empty) = (0, source.allows_empty());
-        let stored = {
-            let (upload, renewal) = (self.upload(&draft, source, &mut added), self.renew(&draft));
-            match select(pin!(upload), pin!(renewal)).await {
-                Either::Left((ended, _)) | Either::Right((ended, _)) => ended,
-            }
-        };
-        match stored {
+        match self.renewing(&draft, self.upload(&draft, source, &mut added)).await {
             Ok(commit) => Ok(Commit { added, keep, settings, allows_empty, ..commit }),
             Err(error) => Err(self.give_up(&draft, added, error).await),
         }
     }
 
     /// Ends a draft that has met `error`, and gives what its publisher is to be told.
-    async fn give_up(&self, draft: &Draft, added: u64, error: Error) -> Error {
+    pub(crate) async fn give_up(&self, draft: &Draft, added: u64, error: Error) -> Error {
         let (name, id, pin) = (&*draft.name, draft.id, draft.pin);
         let catalog = Catalog::of(name);
         let abandon = |unwanted| self.0.call(catalog.abandon(name.into(), id, unwanted));
@@ -360,6 +370,17 @@ impl<S: Store> Datasets<S> {
         if self.0.is_banned(ban).await? { Err(taken_down("the file", &path)) } else { Ok(()) }
     }
 
+    /// Keeps a draft open while `work` runs.
+    pub(crate) async fn renewing<T>(
+        &self,
+        draft: &Draft,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match select(pin!(work), pin!(self.renew(draft))).await {
+            Either::Left((ended, _)) | Either::Right((ended, _)) => ended,
+        }
+    }
+
     /// Ends only with an error. No safety rests on it: it saves a long upload from being refused.
     async fn renew<T>(&self, draft: &Draft) -> Result<T> {
         loop {
@@ -368,7 +389,7 @@ impl<S: Store> Datasets<S> {
         }
     }
 
-    async fn send_commit(&self, commit: &Commit) -> Result<Version> {
+    pub(crate) async fn send_commit(&self, commit: &Commit) -> Result<Version> {
         let (catalog, mut doubt) = (Catalog::of(&commit.draft.name), None);
         for left in (0..COMMITS).rev() {
             let send = |basis| self.0.call(catalog.commit(Commit { basis, ..commit.clone() }));
@@ -383,8 +404,8 @@ impl<S: Store> Datasets<S> {
                 Err(Error::Fabric(Failure::Refused { retry_after, .. })) if left > 0 => {
                     self.0.wait(retry_after.min(Duration::from_secs(1))).await?;
                 }
-                // A refusal says nothing about the tries before it.
-                Err(_) if doubt.is_some() => break,
+                // A refusal says nothing about the tries before it, unless the draft was found open.
+                Err(error) if doubt.is_some() && !error.has_moved() => break,
                 ended => return ended,
             }
         }

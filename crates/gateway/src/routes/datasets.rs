@@ -22,7 +22,9 @@ use crate::{Gateway, caching, public};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, http::request::Parts};
 use percent_encoding::percent_decode_str;
-use selvedge_dataset::{Address, Dataset, Datasets, Decoded, Fabric, Kind, Version, escape};
+use selvedge_dataset::{
+    Address, Dataset, Datasets, Decoded, Fabric, Kind, Reference, Version, escape,
+};
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
 use selvedge_types::op_id::Patron;
@@ -164,7 +166,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Method::OPTIONS => return Ok(public::preflight()),
         _ => return Err(Error::wrong_method(public::METHODS)),
     }
-    let (granted, stranger) = match Granted::to(head, gateway).await {
+    let (granted, mut stranger) = match Granted::to(head, gateway).await {
         Err(wrong) if head.headers.contains_key(header::AUTHORIZATION) => return Err(wrong),
         Err(none) => (Granted::STRANGER, Some(none)),
         Ok(granted) => (granted, None),
@@ -186,7 +188,13 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         };
     }
     let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
-    let address = Address::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
+    let reference = Reference::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
+    // A stranger learns nothing of a private dataset's tags.
+    let is_closed = stranger.is_some()
+        && reference.has_tag()
+        && datasets.resolve_public(name, None).await?.is_none();
+    stranger.take_if(|_| is_closed).map_or(Ok(()), Err)?;
+    let address = datasets.locate(reference).await?;
     if let Some(refusal) = mirrors::refuse_list(head, Some(&address)) {
         return Ok(refusal);
     }

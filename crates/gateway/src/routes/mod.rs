@@ -239,6 +239,16 @@ async fn route(
             Box::pin(unless_paused(publishing::commit(gateway, granted, given, head, name, body)))
                 .await
         }
+        ["v1", "datasets", name, "tags"] => {
+            let name = &decode(name)?;
+            is("datasets", "GET", Need::Right(Right::Read, name))?;
+            Box::pin(publishing::tags(gateway, granted, name)).await
+        }
+        ["v1", "datasets", name, "tags", tag] => {
+            let name = &decode(name)?;
+            is("dataset_change", "PUT, DELETE", Need::Right(Right::Write, name))?;
+            Box::pin(publishing::tag(gateway, granted, given, head, name, &decode(tag)?)).await
+        }
         ["v1", "datasets", name, version] => {
             let name = &decode(name)?;
             is("dataset_change", "DELETE", Need::Right(Right::Write, name))?;

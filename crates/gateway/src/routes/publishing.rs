@@ -1,5 +1,6 @@
-//! Changes to datasets: publishing a tar archive, retiring a version, and settings.
+//! Changes to datasets: publishing or merging a tar archive, retiring a version, tags and settings.
 
+use super::consent::OnBehalf;
 use super::{Answer, consent, datasets, given::Given, keys};
 use crate::auth::Granted;
 use crate::error::Error;
@@ -7,10 +8,15 @@ use crate::reply::Reply;
 use crate::upload::Upload;
 use crate::{Gateway, archive, reply};
 use futures_util::{Stream, TryStreamExt, stream};
-use hyper::{StatusCode, http::request::Parts};
+use hyper::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
+use hyper::{Method, StatusCode, http::request::Parts};
+use percent_encoding::percent_decode_str;
+use selvedge_dataset::Datasets;
 use selvedge_dataset::catalog::{Catalog, Commit};
-use selvedge_dataset::{Built, Chunk, Described, Options, Settings, Sink, Source, Store, Version};
-use selvedge_types::{Bytes, Duration};
+use selvedge_dataset::{
+    Built, Change, Chunk, Described, Edit, Files, Options, Settings, Sink, Source, Store, Version,
+};
+use selvedge_types::{Bytes, Duration, SmolStr};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{io, pin::pin};
@@ -22,7 +28,9 @@ const BLOCK_BYTES: usize = 256 << 10;
 const HELD_BYTES: usize = 15 << 20;
 
 /// The most that the body of a commit may have.
-const COMMIT_BYTES: usize = 16 << 10;
+const COMMIT_BYTES: usize = 256 << 10;
+
+const DELETE: &str = "delete=";
 
 type Step = selvedge_dataset::Result<Built>;
 
@@ -36,11 +44,25 @@ struct Query {
     allow_empty: bool,
     /// What the change is to rest on.
     revision: Option<u64>,
+    /// Whether the archive is laid over the latest version. Only that takes the next two.
+    #[serde(default)]
+    merge: bool,
+    base: Option<u64>,
+    #[serde(skip)]
+    delete: Vec<Vec<u8>>,
 }
 
 impl Query {
     fn of(head: &Parts) -> Result<Query, Error> {
-        serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)
+        let pairs = head.uri.query().unwrap_or_default().split('&');
+        // It may be repeated, and a path need not be UTF-8.
+        let (delete, rest): (Vec<_>, Vec<_>) = pairs.partition(|it| it.starts_with(DELETE));
+        let path = |it: &&str| percent_decode_str(&it[DELETE.len()..].replace('+', " ")).collect();
+        let query: Query = serde_urlencoded::from_str(&rest.join("&")).map_err(Error::invalid)?;
+        if !query.merge && (query.base.is_some() || !delete.is_empty()) {
+            return Err(Error::invalid("delete and base need merge=true"));
+        }
+        Ok(Query { delete: delete.iter().map(path).collect(), ..query })
     }
 
     fn settings(&self) -> Settings {
@@ -82,6 +104,42 @@ impl Source for Archive {
     }
 }
 
+/// What is to be done with an archive.
+struct Terms<'a> {
+    name: &'a str,
+    is_draft: bool,
+    key: Option<SmolStr>,
+    options: Options,
+    query: &'a Query,
+}
+
+impl Terms<'_> {
+    async fn store(
+        self,
+        datasets: &Datasets<OnBehalf>,
+        tree: impl Source,
+    ) -> selvedge_dataset::Result<Reply> {
+        let Terms { name, is_draft, key, options, query } = self;
+        let tree = tree.allow_empty(query.allow_empty);
+        let edit =
+            |key| Edit { delete: query.delete.clone(), base: query.base, key, ..Edit::default() };
+        let version = match (query.merge, key) {
+            (true, _) if is_draft => {
+                let (commit, change) =
+                    datasets.prepare_edit(name, tree, edit(None), options).await?;
+                return Ok(prepared(commit, Some(change)));
+            }
+            _ if is_draft => {
+                return Ok(prepared(datasets.prepare(name, tree, options).await?, None));
+            }
+            (true, key) => datasets.edit(name, tree, edit(key), options).await,
+            (false, Some(key)) => datasets.publish_once(name, tree, options, key).await,
+            (false, None) => datasets.publish(name, tree, options).await,
+        };
+        version.map(created(name))
+    }
+}
+
 /// With `is_draft` it only stores the tree. An upload may take any time, in a proxy too, but
 /// the [`commit`] that follows is short, and so can be dated.
 pub async fn publish(
@@ -103,6 +161,13 @@ pub async fn publish(
         (true, Some(_)) => Err(Error::invalid("a draft takes no revision; give it to its commit"))?,
     };
     datasets.0.upload = Some(body.connection().clone());
+    let terms = Terms { name, is_draft, key, options, query: &query };
+    let length = head.headers.get(CONTENT_LENGTH);
+    let is_bare =
+        head.version < hyper::Version::HTTP_2 && !head.headers.contains_key(TRANSFER_ENCODING);
+    if !query.delete.is_empty() && length.map_or(is_bare, |it| it == "0") {
+        return Ok(Box::pin(terms.store(&datasets, Files::default())).await?);
+    }
     let ((feed, blocks), (cut, chunks)) = (mpsc::channel(2), mpsc::channel(8));
     let alarm = cut.clone();
     // It waits for its client, so it must not take a thread of a pool.
@@ -129,18 +194,8 @@ pub async fn publish(
         drop((feed, alarm));
         std::future::pending().await
     };
-    let publication = async {
-        let archive = Archive(chunks).allow_empty(query.allow_empty);
-        match key {
-            _ if is_draft => datasets.prepare(name, archive, options).await.map(prepared),
-            Some(key) => {
-                datasets.publish_once(name, archive, options, key).await.map(created(name))
-            }
-            None => datasets.publish(name, archive, options).await.map(created(name)),
-        }
-    };
     let published = tokio::select! {
-        published = publication => published,
+        published = terms.store(&datasets, Archive(chunks)) => published,
         never = feeding => never,
     };
     published.map_err(|error| fault.unwrap_or_else(|| error.into()))
@@ -162,8 +217,13 @@ pub async fn commit(
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
     let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
-    let commit = prepared.ok_or_else(no_draft)?.commit;
-    Ok(datasets.commit(commit).await.map(created(name))?)
+    let made = match prepared.ok_or_else(no_draft)? {
+        Prepared { commit, change: Some(change), .. } => {
+            datasets.commit_edit(commit, &change).await
+        }
+        Prepared { commit, .. } => datasets.commit(commit).await,
+    };
+    Ok(made.map(created(name))?)
 }
 
 /// The answer to a draft, and the body of its commit.
@@ -172,15 +232,17 @@ struct Prepared {
     files: u64,
     bytes: u64,
     commit: Commit,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    change: Option<Change>,
 }
 
-fn prepared(mut commit: Commit) -> Reply {
+fn prepared(mut commit: Commit, change: Option<Change>) -> Reply {
     // JavaScript would round a larger number.
     for time in [&mut commit.oldest_change, &mut commit.newest_time].into_iter().flatten() {
         *time = (*time).clamp(-1 << 52, 1 << 52);
     }
-    let totals = commit.root.totals;
-    reply::json(&Prepared { files: totals.files, bytes: totals.bytes, commit })
+    let totals = change.as_ref().map_or(commit.root, Change::puts).totals;
+    reply::json(&Prepared { files: totals.files, bytes: totals.bytes, commit, change })
 }
 
 fn created(name: &str) -> impl Fn(Version) -> Reply {
@@ -212,8 +274,10 @@ pub async fn set(
     head: &Parts,
     name: &str,
 ) -> Answer {
-    let query @ Query { keep: None, allow_empty: false, revision, .. } = Query::of(head)? else {
-        return Err(Error::invalid("only a publication takes keep or allow_empty"));
+    let query @ Query { keep: None, allow_empty: false, merge: false, revision, .. } =
+        Query::of(head)?
+    else {
+        return Err(Error::invalid("only a publication takes keep, merge or allow_empty"));
     };
     let settings = query.settings();
     if settings.is_public.is_none() && settings.quota.is_none() {
@@ -237,4 +301,37 @@ pub async fn retire(
         .retire(name, number)
         .await?;
     Ok(reply::json(&json!({ "name": name, "retired": number })))
+}
+
+pub async fn tags(gateway: &Gateway, granted: Granted, name: &str) -> Answer {
+    let tags = datasets::of(gateway, &granted).await?.tags(name).await?;
+    Ok(reply::json(&json!({ "name": name, "tags": std::collections::BTreeMap::from_iter(tags) })))
+}
+
+/// Gives a tag to a version, or deletes it.
+pub async fn tag(
+    gateway: &Gateway,
+    granted: Granted,
+    given: Given,
+    head: &Parts,
+    name: &str,
+    tag: &str,
+) -> Answer {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Query {
+        version: Option<u64>,
+        revision: Option<u64>,
+    }
+    let Query { version, revision } =
+        serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)?;
+    if version.is_some() != (head.method == Method::PUT) {
+        return Err(Error::invalid("PUT takes ?version=NUMBER, and DELETE takes none"));
+    }
+    let datasets = consent::of(gateway, &granted, given, revision).await?;
+    match version {
+        Some(number) => datasets.tag(name, number, tag).await?,
+        None => datasets.untag(name, tag).await?,
+    }
+    Ok(reply::json(&json!({ "name": name, "tag": tag, "version": version })))
 }

@@ -2,13 +2,17 @@
 
 use crate::Program;
 use crate::cli::{Fabric, Session, output};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use selvedge_client::{Leftovers, OnDisk};
-use selvedge_dataset::{Address, Described, Kind, Modified, Options, Settings, Source, Version};
+use selvedge_client::{Leftovers, OnDisk, Puts};
+use selvedge_dataset::{
+    Address, Described, Edit, Kind, Modified, Options, Reference, Settings, Source, Version,
+};
 use serde_json::json;
+use std::ffi::{OsStr, OsString};
 use std::io::{Seek, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -47,6 +51,49 @@ enum Action {
         #[command(flatten)]
         fabric: Fabric,
     },
+    /// Make the next version by changing some files of the latest, and print NAME@VERSION
+    Commit {
+        /// The dataset
+        name: String,
+        /// Add or replace the file at PATH, or merge a folder into it; may be repeated
+        #[arg(long, value_name = "PATH=FROM", required_unless_present = "delete")]
+        put: Vec<OsString>,
+        /// Delete a file or a folder first; may be repeated
+        #[arg(long, value_name = "PATH")]
+        delete: Vec<OsString>,
+        /// Refuse if any of these paths has changed since this version [default: the latest]
+        #[arg(long, value_name = "VERSION")]
+        base: Option<u64>,
+        /// Retire all but the newest N versions, in the same step
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+        keep: Option<u64>,
+        /// Commit even if no file is left
+        // As for `publish`.
+        #[arg(long)]
+        allow_empty: bool,
+        #[command(flatten)]
+        changes: Changes,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Name a version, which is then never retired, and can be read as NAME@TAG
+    Tag {
+        /// NAME[@VERSION]
+        #[arg(value_parser = address())]
+        address: Reference,
+        /// Like a dataset's name, but not a number
+        tag: String,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Remove a tag
+    Untag {
+        /// NAME@TAG
+        #[arg(value_parser = address())]
+        address: Reference,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
     /// List the datasets
     List {
         #[command(flatten)]
@@ -63,7 +110,7 @@ enum Action {
     Ls {
         /// NAME[@VERSION][/PATH]
         #[arg(value_parser = address())]
-        address: Address,
+        address: Reference,
         #[command(flatten)]
         fabric: Fabric,
     },
@@ -71,7 +118,7 @@ enum Action {
     Fetch {
         /// NAME[@VERSION][/PATH]
         #[arg(value_parser = address())]
-        address: Address,
+        address: Reference,
         /// The folder, or for one file its new path
         to: PathBuf,
         /// Make an exact mirror: also remove and replace what no kept version has, such as edits
@@ -86,7 +133,7 @@ enum Action {
     Retire {
         /// NAME@VERSION
         #[arg(value_parser = address())]
-        address: Address,
+        address: Reference,
         #[command(flatten)]
         fabric: Fabric,
     },
@@ -94,7 +141,7 @@ enum Action {
     Takedown {
         /// NAME[@VERSION]/PATH
         #[arg(value_parser = address())]
-        address: Address,
+        address: Reference,
         /// Confirm that this can't be undone
         // Lets the takedown go ahead. Off, so that nobody bans a file by a slip. Turn it on once you
         // have checked the path. The gain is not measured. See journal/decisions/disks/datasets.md.
@@ -141,8 +188,8 @@ impl From<Changes> for Settings {
     }
 }
 
-fn address() -> impl TypedValueParser<Value = Address> {
-    OsStringValueParser::new().try_map(|text| Address::parse(text.as_encoded_bytes()))
+fn address() -> impl TypedValueParser<Value = Reference> {
+    OsStringValueParser::new().try_map(|text| Reference::parse(text.as_encoded_bytes()))
 }
 
 pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
@@ -151,14 +198,49 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             let options = Options { keep, settings: changes.into() };
             fabric.run(async |session| publish(session, &name, &folder, options, allow_empty).await)
         }
+        Action::Commit { name, put, delete, base, keep, allow_empty, changes, fabric } => {
+            let (puts, options) =
+                (puts(&put)?.allow_empty(allow_empty), Options { keep, settings: changes.into() });
+            let edit = Edit {
+                delete: delete.into_iter().map(OsString::into_vec).collect(),
+                base,
+                ..Edit::default()
+            };
+            fabric.run(async |session| {
+                print_version(
+                    session,
+                    &name,
+                    &session.client.datasets().edit(&name, puts, edit, options).await?,
+                )
+            })
+        }
+        Action::Tag { address, tag, fabric } => at(fabric, address, async |session, address| {
+            let (datasets, name) = (session.client.datasets(), &address.name);
+            ensure!(address.path.is_empty(), "name one whole version, such as {name}@1");
+            let number = datasets.resolve(name, address.version).await?.version.number;
+            datasets.tag(name, number, &tag).await?;
+            let report = json!({ "name": name, "tag": tag, "version": number });
+            session.output.print(&report, || format!("{name}@{tag} is {name}@{number}"))
+        }),
+        Action::Untag { address, fabric } => {
+            let (name, tag) = address.as_tag().context("name one tag, such as obs@paper-2027")?;
+            at(fabric, address.clone(), async |session, address| {
+                session.client.datasets().untag(name, tag).await?;
+                session
+                    .output
+                    .print(&json!({ "name": name, "tag": tag }), || format!("{address}: untagged"))
+            })
+        }
         Action::List { fabric } => fabric.run(list),
         Action::Versions { name, fabric } => fabric.run(async |it| versions(it, &name).await),
-        Action::Ls { address, fabric } => fabric.run(async |session| ls(session, &address).await),
+        Action::Ls { address, fabric } => at(fabric, address, ls),
         Action::Fetch { address, to, delete, fabric } => {
             let leftovers = if delete { Leftovers::RemoveAll } else { Leftovers::RemovePublished };
-            fabric.run(async |session| fetch(session, &address, &to, leftovers).await)
+            at(fabric, address, async |session, address| {
+                fetch(session, address, &to, leftovers).await
+            })
         }
-        Action::Retire { address, fabric } => fabric.run(async |session| {
+        Action::Retire { address, fabric } => at(fabric, address, async |session, address| {
             let number = address.version.filter(|_| address.path.is_empty());
             let name = &address.name;
             let number =
@@ -167,9 +249,7 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             let report = json!({ "name": name, "retired": number });
             session.output.print(&report, || format!("{address}: retired"))
         }),
-        Action::Takedown { address, fabric, .. } => {
-            fabric.run(async |it| take_down(it, &address).await)
-        }
+        Action::Takedown { address, fabric, .. } => at(fabric, address, take_down),
         Action::Set { name, changes, fabric } => fabric.run(async |session| {
             let dataset = session.client.datasets().set_and_describe(&name, changes.into()).await?;
             session.output.print(&Described(&dataset), String::new)
@@ -179,6 +259,35 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             session.output.print(&json!({}), || "freeing has begun; `space` shows it".into())
         }),
     }
+}
+
+/// Runs a command on the version that a tag names now.
+fn at(
+    fabric: Fabric,
+    reference: Reference,
+    command: impl AsyncFnOnce(&Session, &Address) -> Result<()>,
+) -> Result<ExitCode> {
+    fabric.run(async |session| {
+        command(session, &session.client.datasets().locate(reference).await?).await
+    })
+}
+
+/// A path in a dataset may have `=` in it, as partitions' names do, and so may one on disk. So the
+/// first `=` counts after which there is something to read.
+fn puts(given: &[OsString]) -> Result<Puts> {
+    let mut puts = Puts::default();
+    for put in given {
+        let bytes = put.as_bytes();
+        let signs = (0..bytes.len()).filter(|&at| bytes[at] == b'=');
+        let ways = Vec::from_iter(
+            signs.map(|at| (&bytes[..at], Path::new(OsStr::from_bytes(&bytes[at + 1..])))),
+        );
+        let way = ways.iter().find(|it| it.1.exists()).or(ways.last());
+        let (path, from) =
+            way.with_context(|| format!("--put takes PATH=FROM, and {put:?} has no ="))?;
+        puts.add(path, from)?;
+    }
+    Ok(puts)
 }
 
 async fn publish(
@@ -243,14 +352,28 @@ async fn list(session: &Session) -> Result<()> {
 }
 
 async fn versions(session: &Session, name: &str) -> Result<()> {
-    let all = session.client.datasets().versions(name).await?;
+    let datasets = session.client.datasets();
+    let (all, tags) = (datasets.versions(name).await?, datasets.tags(name).await?);
+    let tags_of = |number| Vec::from_iter(tags.iter().filter(|it| it.1 == number).map(|it| &*it.0));
     let rows = all.iter().map(|it| {
         let [published, files, size] = columns(it);
         let by = it.publisher.map_or("-".into(), |it| it.name().into());
-        [format!("{name}@{}", it.number), published, by, files, size, output::bytes(it.added)]
+        [
+            format!("{name}@{}", it.number),
+            published,
+            by,
+            files,
+            size,
+            output::bytes(it.added),
+            tags_of(it.number).join(" "),
+        ]
     });
-    let report = json!({ "name": name, "versions": Vec::from_iter(all.iter().map(Described)) });
-    let header = ["VERSION", "PUBLISHED", "BY", "FILES", "SIZE", "ADDED"];
+    let (versions, tags) = (
+        Vec::from_iter(all.iter().map(Described)),
+        std::collections::BTreeMap::from_iter(tags.clone()),
+    );
+    let report = json!({ "name": name, "versions": versions, "tags": tags });
+    let header = ["VERSION", "PUBLISHED", "BY", "FILES", "SIZE", "ADDED", "TAGS"];
     session.output.print(&report, || output::table(&header, rows))
 }
 

@@ -301,7 +301,10 @@ fn each_route_takes_only_the_tokens_that_it_should() {
         ("WAp*", "POST /v1/datasets/own/draft, POST /v1/datasets/own/commit"),
         ("WA*", "POST /v1/datasets/other/draft, POST /v1/datasets/other/commit"),
         ("WA*", "PATCH /v1/datasets/other?public=false"),
-        ("RWA*", "GET /v1/datasets/other"),
+        ("RWA*", "GET /v1/datasets/other, GET /v1/datasets/other/tags, GET /d/other/tag/note"),
+        ("RWAfp*", "GET /v1/datasets/own/tags"),
+        ("WAp*", "PUT /v1/datasets/own/tags/t?version=1, DELETE /v1/datasets/own/tags/t"),
+        ("WA*", "PUT /v1/datasets/other/tags/t?version=1, DELETE /v1/datasets/other/tags/t"),
         ("WAp*", "POST /v1/chunks?pin=1, POST /v1/files?pin=1"),
         ("WAc*", "POST /v1/roles/list/own/append"),
         (

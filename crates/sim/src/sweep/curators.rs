@@ -1,4 +1,4 @@
-//! A workload that publishes datasets, retires versions and frees their space.
+//! A workload that publishes and edits datasets, retires versions and frees their space.
 //!
 //! All trees draw on one small pool of files, so that publishers leave out the very chunks that a
 //! walk is about to free. In the end every kept version is whole, and nothing else is stored.
@@ -6,7 +6,8 @@
 use crate::{User, Verdict, Workload};
 use futures_util::future::try_join_all;
 use selvedge_dataset::{
-    Catalog, Chunk, Cuts, Datasets, Error, Fabric, Files, Kind, Options, Sink, Source, Version,
+    Catalog, Chunk, Cuts, Datasets, Edit, Error, Fabric, Files, Kind, Options, Sink, Source,
+    Version,
 };
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Duration, Hash, Rng};
@@ -17,6 +18,9 @@ const BUSY_SITES: u32 = 3;
 
 /// One catalog has both.
 const NAMES: [&str; 2] = ["tides", "winds-23"];
+
+/// Each site counts up in a file of its own there, by edits. One catalog has it too.
+const EDITED: &str = "counts-48";
 
 const PATHS: [&str; 6] = ["a", "b.csv", "b/c", "b/d", "b/e/f", "g"];
 
@@ -66,6 +70,8 @@ pub struct Record {
     published: Vec<(&'static str, u64, Recipe)>,
     /// Versions that it asked to retire, and whether that was acknowledged.
     retired: Vec<(&'static str, u64, bool)>,
+    /// Its file in [`EDITED`], the last count that was acknowledged there, and the last that it sent.
+    counted: Option<(String, u64, u64)>,
 }
 
 /// A user that reads from the holders. With `stalls`, it is silent before each commit for so long
@@ -162,6 +168,9 @@ impl Workload for Curators {
                 Err(Error::Role(selvedge_role::Error::Crashed(why))) => return Err(why),
                 Err(_) => {}
             }
+            if user.random(2) == 0 {
+                count_up(&datasets, &user, &mut record).await?;
+            }
             if user.random(3) == 0 {
                 let _may_fail = user.call(Catalog::of(name).free_now()).await;
             }
@@ -189,11 +198,52 @@ impl Workload for Curators {
         let mut dead = BTreeSet::from_iter(recipes.values().copied().flat_map(chunks));
         kept.iter().flat_map(|it| chunks(it.2)).for_each(|live| _ = dead.remove(&live));
         await_freeing(&user, dead).await?;
+        check_counts(&user, &records).await?;
         let reads = kept
             .into_iter()
             .map(|(name, version, recipe)| check_whole(&user, name, version, recipe));
         try_join_all(Vec::from_iter(reads)).await.map(drop)
     }
+}
+
+/// A count, in a file that is too large for its folder's page.
+fn tally(count: u64) -> Vec<u8> {
+    format!("{count:040}").into()
+}
+
+async fn count_up(datasets: &Datasets<Curator>, user: &User, record: &mut Record) -> Verdict {
+    let (path, acknowledged, sent) =
+        record.counted.get_or_insert((format!("sites/{}/n", user.site()), 0, 0));
+    *sent += 1;
+    let mut puts = Files::cut(Cuts::TINY);
+    puts.file(path, tally(*sent))?;
+    let (edit, options) = (
+        Edit { cuts: Cuts::TINY, ..Edit::default() },
+        Options { keep: Some(1), ..Options::default() },
+    );
+    match datasets.edit(EDITED, puts, edit, options).await {
+        Ok(_) => *acknowledged = *sent,
+        Err(Error::Role(selvedge_role::Error::Crashed(why))) => return Err(why),
+        Err(_) => {}
+    }
+    Ok(())
+}
+
+/// No edit has undone another, and all that they share has outlasted the versions that brought it.
+async fn check_counts(user: &User, records: &[Record]) -> Verdict {
+    let latest = async || read(user, held(user).resolve(EDITED, None).await?.version).await;
+    let found = match patiently(user, latest).await {
+        Err(Error::NotFound(_)) => BTreeMap::new(),
+        found => found.map_err(|error| format!("{EDITED} is kept, but {error}"))?,
+    };
+    for (path, acknowledged, sent) in records.iter().flat_map(|it| &it.counted) {
+        let has = found.get(path.as_bytes()).cloned().unwrap_or(tally(0));
+        if !(tally(*acknowledged)..=tally(*sent)).contains(&has) {
+            let has = String::from_utf8_lossy(&has);
+            return Err(format!("{EDITED}/{path} has {has}, though {acknowledged} was committed"));
+        }
+    }
+    Ok(())
 }
 
 async fn check_whole(user: &User, name: &str, version: Version, recipe: Recipe) -> Verdict {
@@ -262,7 +312,8 @@ async fn await_freeing(user: &User, dead: BTreeSet<Hash>) -> Verdict {
 }
 
 #[test]
-fn one_catalog_has_both_datasets() {
+fn one_catalog_has_all_the_datasets() {
     let [first, second] = NAMES.map(|name| Catalog::of(name).free_now().into_invocation());
     assert_eq!(first, second);
+    assert_eq!(first, Catalog::of(EDITED).free_now().into_invocation());
 }

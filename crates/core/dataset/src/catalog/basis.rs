@@ -2,7 +2,7 @@
 //!
 //! A sender that still waits takes a new basis, and sends the change again.
 
-use super::{records::Record, versions::last_skipped};
+use super::{records::Record, skips::last_skipped};
 use selvedge_role::{Context, Result, ensure, stored};
 use selvedge_types::Generation;
 

@@ -9,10 +9,11 @@ use super::counting::{Used, most_after};
 use super::freeing::audit;
 use super::records::{AUTHORS, DATASETS, PROVEN};
 use super::wholeness::{hint, note_whole};
-use super::{Catalog, Commit, Draft, Version, check_quota, lease_of, receipts, rights, versions};
+use super::{Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, versions};
 use crate::audit::{Count, Fault, Scope};
 use crate::shortcut::Witnessed;
-use alloc::format;
+use crate::error::MOVED;
+use alloc::{format, vec::Vec};
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
 use selvedge_types::Hash;
 use selvedge_types::token::Right;
@@ -30,10 +31,10 @@ const EMPTY: &str = "the tree has no files, as when a volume is not mounted or t
 /// The version that an earlier try was answered with.
 fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
     if let Some(receipt) = receipts::find(cx, &commit.draft.name, &receipts::key_of(commit))? {
-        return receipt.answer(commit.root, commit.keep, commit.settings).map(Some);
+        return receipt.answer(commit.sent(), commit.keep, commit.settings).map(Some);
     }
     let version = versions::made_from(cx, &commit.draft)?;
-    let is_same = version.is_none_or(|it| it.root == commit.root);
+    let is_same = commit.edited.is_some() || version.is_none_or(|it| it.root == commit.root);
     ensure!(is_same, "that publication has ended with another tree");
     Ok(version)
 }
@@ -76,6 +77,11 @@ async fn audit_and_add(flow: Flow<'_, Catalog>, mut commit: Commit) -> Result<Ve
             match prove(flow, &commit).await? {
                 // The latest version has lost a page, which a tree with other times can't supply.
                 Err(Fault::Broken(_)) if commit.same_as.take().is_some() => {}
+                // What it shares with a parent that has been retired may have been freed.
+                Err(broken @ Fault::Broken(_)) if commit.edited.is_some() => {
+                    flow.step_with("parent", commit, |me, cx, it| me.check_parent(cx, &it))?;
+                    return Err(refusal(broken));
+                }
                 found => found.map_err(refusal)?,
             }
         }
@@ -93,21 +99,21 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
         if let Some(latest) = unchanged(cx, &commit)? {
             let hint = hint(cx, &name, chunks, me.pin)?;
             let new = Some((latest.root.hash, me.pin));
-            return Ok(Scope { name, after: last, last, carry: None, new, hint });
+            return Ok(Scope { name, after: last, last, carry: None, new, hint, tagged: Vec::new() });
         }
         record.apply(commit.settings);
         let pin = proof_of(cx, &commit.draft, root)?.is_none().then_some(pin);
         let may_fit = record.most.is_some_and(|it| it.saturating_add(commit.added) <= record.quota);
         let mut hint = hint(cx, &name, chunks, pin)?;
-        let after = match record.quota == 0 || may_fit && pin.is_some() {
-            true => last,
+        let (after, tagged) = match record.quota == 0 || may_fit && pin.is_some() {
+            true => (last, Vec::new()),
             false => {
                 // A count needs every page.
                 hint.iter_mut().for_each(|it| it.whole = None);
                 versions::last_retired(cx, &name, record.versions + 1, commit.keep)?
             }
         };
-        Ok(Scope { name, after, last, carry: None, new: Some((root, pin)), hint })
+        Ok(Scope { name, after, last, carry: None, new: Some((root, pin)), hint, tagged })
     })?;
     let found = audit(flow, &scope).await?;
     let input = (commit.clone(), scope, found.clone());
@@ -153,12 +159,22 @@ impl Catalog {
         Ok(())
     }
 
+    /// Refuses an edit that would undo another's change. Its sender may rely on the draft's being open.
+    fn check_parent(&self, cx: &Context, commit: &Commit) -> Result {
+        let Some(Edited { parent, .. }) = commit.edited else { return Ok(()) };
+        self.check_draft(cx, &commit.draft)?;
+        let latest = versions::latest(cx, &commit.draft.name)?.map_or(0, |it| it.version.number);
+        ensure!(parent == latest, "{MOVED}");
+        Ok(())
+    }
+
     fn add_proven(&mut self, cx: &mut Context, commit: &Commit) -> Result<Version> {
         if let Some(version) = repeated(cx, commit)? {
             // Another draft with its key may have made it, while this one was held open.
             self.close_draft(cx, &commit.draft.name, commit.draft.id);
             return Ok(version);
         }
+        self.check_parent(cx, commit)?;
         check_age(cx, commit.basis)?;
         ensure!(commit.root.totals.files > 0 || commit.allows_empty, "{EMPTY}");
         if let Some(latest) = unchanged(cx, commit)? {

@@ -43,9 +43,12 @@ pub(super) enum Used {
 }
 
 /// The kept versions that `scope` leaves out.
-fn outside(cx: &Context, Scope { name, after, last, .. }: &Scope) -> Result<Vec<Version>> {
+fn outside(cx: &Context, Scope { name, after, last, tagged, .. }: &Scope) -> Result<Vec<Version>> {
     let between = |first, last| VERSIONS.range(cx, (name.clone(), first)..=(name.clone(), last));
-    between(0, *after).chain(between(last + 1, u64::MAX)).map(|it| Ok(it?.1.version)).collect()
+    let others = between(0, *after).chain(between(last + 1, u64::MAX)).map(|it| Ok(it?.1.version));
+    others
+        .filter(|it: &Result<Version>| !it.as_ref().is_ok_and(|it| tagged.contains(&it.number)))
+        .collect()
 }
 
 impl Catalog {
@@ -80,7 +83,7 @@ impl Catalog {
         record.most = most;
         DATASETS.insert(cx, &scope.name, &record);
         let has_passed_some = count.witnessed.is_some_and(|it| it.beside.is_some());
-        match has_passed_some || scope.after == scope.last && record.versions > 1 {
+        match has_passed_some || scope.after == scope.last && scope.tagged.is_empty() && record.versions > 1 {
             true => Ok(Used::AtMost(most.unwrap_or(u64::MAX))),
             false => self.take_count(cx, scope, count, Some(new)),
         }

@@ -12,18 +12,20 @@ mod freeing;
 mod receipts;
 mod records;
 mod rights;
+mod skips;
+mod tags;
 mod versions;
 mod wholeness;
 
 pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
 pub use receipts::Receipt;
-pub use records::{Base, Commit, Dataset, Draft, Settings, Version};
+pub use records::{Base, Commit, Dataset, Draft, Edited, Settings, Version};
 
 use crate::error::NOT_KEPT;
 use alloc::{format, string::String, vec::Vec};
 use former::Batch;
-use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, PROVEN, VERSIONS};
+use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, PROVEN, TAGS, VERSIONS};
 use selvedge_role::{Context, Flow, Result, ensure, reject, role, stored};
 use selvedge_types::token::Right;
 use selvedge_types::{Duration, Hash, PinId};
@@ -244,8 +246,8 @@ impl Catalog {
         rights::require(cx, Right::Write, &name)?;
         let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
         ensure!(
-            !versions::is_skipped(cx, &name, version)?,
-            "there is no {name}@{version} to retire, since a restore has passed that number by"
+            !skips::is_skipped(cx, &name, version)?,
+            "there is no {name}@{version} to retire: a restore has passed that number by, or it is long retired"
         );
         ensure!((1..=record.last).contains(&version), "{name}@{version} was never published");
         if !VERSIONS.contains(cx, &(name.clone(), version)) {
@@ -274,6 +276,37 @@ impl Catalog {
         match basis::check_age(cx, basis).and_then(|()| record.revise(cx, basis)) {
             Err(_) if before == (record.is_public, record.quota) => Ok(()),
             revised => revised.map(|()| DATASETS.insert(cx, &name, &record)),
+        }
+    }
+
+    /// Gives a version a tag, which keeps it from being retired. With no version it removes the tag.
+    pub fn tag(
+        &mut self,
+        cx: &mut Context,
+        name: String,
+        tag: String,
+        version: Option<u64>,
+        basis: Option<Basis>,
+    ) -> Result {
+        rights::require(cx, Right::Write, &name)?;
+        tags::set(cx, name, tag, version, basis)
+    }
+
+    /// A dataset's tags with their versions, or `only` that one.
+    pub fn tags(
+        &self,
+        cx: &Context,
+        name: String,
+        only: Option<String>,
+    ) -> Result<Vec<(String, u64)>> {
+        rights::require(cx, Right::Read, &name)?;
+        match only {
+            Some(tag) => {
+                Ok(Vec::from_iter(TAGS.get(cx, &(name, tag.clone()))?.map(|it| (tag, it))))
+            }
+            None => {
+                TAGS.under(cx, &name).map(|it| it.map(|((_, tag), number)| (tag, number))).collect()
+            }
         }
     }
 
@@ -311,7 +344,7 @@ impl Catalog {
         let record = DATASETS.get(cx, &name)?;
         let last = record.as_ref().map_or(0, |it| it.last);
         let was_given =
-            version.map_or(last > 0, |it| (1..=last.max(versions::last_skipped(cx))).contains(&it));
+            version.map_or(last > 0, |it| (1..=last.max(skips::last_skipped(cx))).contains(&it));
         ensure!(held.is_some() || !was_given, "{NOT_KEPT}");
         let version = held.map(|it| versions::not_ahead(cx, &name, it.version)).transpose()?;
         Ok(record.zip(version).map(|(record, version)| record.at(name, version)))

@@ -59,7 +59,8 @@ pub(super) fn key_of(commit: &Commit) -> String {
 
 /// Remembers the answer to `commit`.
 pub(super) fn note(cx: &mut Context, commit: &Commit, version: Version) -> Result {
-    let Commit { keep, settings, root, .. } = *commit;
+    let (Commit { keep, settings, .. }, root) = (commit, commit.sent());
+    let (keep, settings) = (*keep, *settings);
     let (key, age) = ((commit.draft.name.clone(), key_of(commit)), (count(cx)?, read_clock(cx)?));
     BY_AGE.insert(cx, &age, &key);
     RECEIPTS.insert(cx, &key, &Receipt { keep, settings, version, root: Some(root) });

@@ -24,6 +24,11 @@ pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
 pub(super) const PROVEN: Map<(String, u64), (Scope, Count)> = Map::new("a");
 /// Who has sent each draft's commit.
 pub(super) const AUTHORS: Map<(String, u64), Author> = Map::new("b");
+/// The version that each of a dataset's tags names, and the same the other way round.
+pub(super) const TAGS: Map<(String, String), u64> = Map::new("g");
+pub(super) const TAGGED: Map<((String, u64), String), ()> = Map::new("h");
+/// The retired versions whose numbers would pass for [skipped](super::skips) ones.
+pub(super) const NOT_SKIPPED: Map<(String, u64), ()> = Map::new("r");
 /// The datasets whose use is only guessed.
 pub(super) const UNCOUNTED: Map<String, ()> = Map::new("u");
 
@@ -149,6 +154,25 @@ pub struct Commit {
     /// A dataset's commits with the same key count as one.
     #[serde(default)]
     pub key: Option<String>,
+    /// Set if its tree was made from another version's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edited: Option<Edited>,
+}
+
+/// What the commit of an [edit](crate::Datasets::edit) says of it.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edited {
+    /// The version that must still be the latest, or 0 for none.
+    pub parent: u64,
+    /// Stands for what was asked, whichever version that is laid over.
+    pub digest: Hash,
+}
+
+impl Edited {
+    pub(crate) fn sent(digest: Hash) -> Node {
+        Node { hash: digest, totals: Default::default() }
+    }
 }
 
 impl Commit {
@@ -166,7 +190,13 @@ impl Commit {
             same_as: None,
             allows_empty: false,
             key: None,
+            edited: None,
         }
+    }
+
+    /// What all tries of it have in common.
+    pub(super) fn sent(&self) -> Node {
+        self.edited.map_or(self.root, |it| Edited::sent(it.digest))
     }
 }
 
@@ -185,6 +215,9 @@ pub(super) struct Record {
     /// See [`Basis::revision`].
     #[serde(default)]
     pub revision: u64,
+    /// The last number that an earlier release gave, which noted no skips.
+    #[serde(default)]
+    pub unnoted: Option<u64>,
     /// Those of the version with the highest number.
     #[serde(default)]
     pub dates: Option<Dates>,

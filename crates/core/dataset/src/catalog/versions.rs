@@ -1,15 +1,12 @@
 //! Adds and removes versions, and guesses the space that they use.
 
-use super::records::{BY_PIN, DATASETS, Held, Record, SKIPPED, VERSIONS};
-use super::{Catalog, Commit, Draft, Version};
+use super::records::{BY_PIN, DATASETS, Held, Record, TAGS, VERSIONS};
+use super::{Catalog, Commit, Draft, Version, tags};
 use crate::dates::Times;
 use crate::distinct::MOST_BYTES;
-use alloc::string::String;
-use selvedge_role::{Context, Entries, Rest, Result, ensure};
+use alloc::{collections::BTreeSet, string::String, vec::Vec};
+use selvedge_role::{Context, Entries, Rest, Result, ensure, reject};
 use selvedge_types::token::Author;
-
-/// A restore skips so many of a dataset's numbers and revisions with each view, and so thousands for each second.
-const NUMBERS_PER_VIEW: u64 = 1000;
 
 /// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
 const MOST_RETIRED: u64 = 4096;
@@ -33,34 +30,30 @@ fn first_after(cx: &Context, name: &str, number: u64) -> Result<Option<Held>> {
     Ok(later.next().transpose()?.map(|(_, held)| held))
 }
 
-/// The highest number or revision that may have been given before the last restore, or 0.
-pub(super) fn last_skipped(cx: &Context) -> u64 {
-    cx.restored_in() * NUMBERS_PER_VIEW
-}
-
-/// Whether a restore has passed a number by.
-pub(super) fn is_skipped(cx: &Context, name: &str, number: u64) -> Result<bool> {
-    if number > DATASETS.get(cx, &name.into())?.map_or(0, |it| it.last) {
-        return Ok(number <= last_skipped(cx));
+/// The versions that `keep` retires of so many `versions`, from the oldest. It passes over tagged ones.
+fn surplus(cx: &Context, name: &str, versions: u64, keep: Option<u64>) -> Result<Vec<u64>> {
+    let older = versions.saturating_sub(keep.unwrap_or(u64::MAX));
+    let mut retired = Vec::new();
+    for entry in VERSIONS.under(cx, &String::from(name)).take(older as usize) {
+        let ((_, number), _) = entry?;
+        retired.extend(tags::first_of(cx, name, number)?.is_none().then_some(number));
+        if retired.len() as u64 == MOST_RETIRED {
+            break;
+        }
     }
-    let mut later = SKIPPED.range(cx, (name.into(), number)..=(name.into(), u64::MAX));
-    Ok(later.next().transpose()?.is_some_and(|(_, first)| first <= number))
+    Ok(retired)
 }
 
-/// The newest version that `keep` retires of so many `versions`, or 0.
+/// The newest version that `keep` retires of so many `versions`, or 0, and the older ones that stay.
 pub(super) fn last_retired(
     cx: &Context,
     name: &str,
     versions: u64,
     keep: Option<u64>,
-) -> Result<u64> {
-    let retired =
-        VERSIONS.under(cx, &String::from(name)).take(surplus(versions, keep) as usize).last();
-    Ok(retired.transpose()?.map_or(0, |((_, number), _)| number))
-}
-
-fn surplus(versions: u64, keep: Option<u64>) -> u64 {
-    versions.saturating_sub(keep.unwrap_or(u64::MAX)).min(MOST_RETIRED)
+) -> Result<(u64, Vec<u64>)> {
+    let last = surplus(cx, name, versions, keep)?.pop().unwrap_or(0);
+    let tagged = TAGS.under(cx, &String::from(name)).map(|it| Ok(it?.1));
+    Ok((last, tagged.collect::<Result<BTreeSet<_>>>()?.range(..last).copied().collect()))
 }
 
 /// The kept version that `draft` became.
@@ -117,14 +110,9 @@ impl Catalog {
         record.versions += 1;
         record.take_terms(cx, commit)?;
         let added = commit.added.min(MOST_BYTES);
-        let passed = last_skipped(cx);
-        if passed > record.last {
-            SKIPPED.insert(cx, &(name.clone(), passed), &(record.last + 1));
-        }
-        record.last = record.last.max(passed) + 1;
         self.recount(&mut record, 0, added);
 
-        let (number, published_ms) = (record.last, cx.now_ms());
+        let (number, published_ms) = (record.next_number(cx, name), cx.now_ms());
         let follows_base = base.is_some_and(|it| it.number == number - 1)
             && VERSIONS.contains(cx, &(name.clone(), number - 1));
         let oldest_change = commit.oldest_change.filter(|_| follows_base);
@@ -169,9 +157,8 @@ impl Catalog {
     /// Retires what a commit does not keep, and stores the dataset's record.
     fn retire_surplus(&mut self, cx: &mut Context, commit: &Commit, mut record: Record) -> Result {
         let name = &commit.draft.name;
-        for _ in 0..surplus(record.versions, commit.keep) {
-            let oldest = first_after(cx, name, 0)?.expect("the record counts its versions");
-            self.remove_version(cx, name, &mut record, oldest.version.number)?;
+        for number in surplus(cx, name, record.versions, commit.keep)? {
+            self.remove_version(cx, name, &mut record, number)?;
         }
         DATASETS.insert(cx, name, &record);
         Ok(())
@@ -186,6 +173,10 @@ impl Catalog {
     ) -> Result {
         let key = (String::from(name), number);
         let Some(Held { version, pin, draft, .. }) = VERSIONS.get(cx, &key)? else { return Ok(()) };
+        if let Some(tag) = tags::first_of(cx, name, number)? {
+            return Err(reject(format_args!("{name}@{number} has the tag {tag}; untag it first")));
+        }
+        record.note_retired(cx, &key);
         VERSIONS.remove(cx, &key);
         BY_PIN.remove(cx, &(pin.0, key));
         record.versions -= 1;

@@ -29,3 +29,30 @@ fn the_versions_of_a_dataset_that_has_retired_them_all_are_not_absent() {
     now(fabric.datasets().retire("obs", 1)).unwrap();
     assert!(matches!(versions(), Err(Error::Retired(_))));
 }
+
+#[test]
+fn a_number_that_an_earlier_release_has_passed_by_is_not_retired() {
+    let fabric = Memory::default();
+    fabric.publish("obs", &draw(1, 3), None).unwrap();
+    fabric.world().restored_in = 7;
+    assert_eq!(fabric.publish("obs", &draw(2, 3), None).unwrap().number, 7001);
+    // Such a release noted nothing of skips.
+    for state in fabric.world().roles.values_mut() {
+        let is_note =
+            |key: &[u8], value: &[u8]| value == b"2" && key.windows(3).any(|it| it == b"obs");
+        let older = |value: &[u8]| {
+            String::from_utf8(value.into())
+                .map_or(value.into(), |it| it.replace(r#""unnoted":0,"#, "").into_bytes())
+        };
+        let entries = state.iter().filter(|(key, value)| !is_note(key, value));
+        *state = entries.map(|(key, value)| (key[..].into(), older(value).into())).collect();
+    }
+    let retire = |number| now(fabric.datasets().retire("obs", number));
+    for seed in [3, 4] {
+        for number in [2, 7000] {
+            assert!(retire(number).unwrap_err().to_string().contains("passed that number by"));
+        }
+        assert_eq!([1, 1, 7001, 7001].map(retire), [const { Ok(()) }; 4]);
+        fabric.publish("obs", &draw(seed, 3), None).unwrap();
+    }
+}

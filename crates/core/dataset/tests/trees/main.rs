@@ -3,6 +3,7 @@
 mod absence;
 mod catalog;
 mod dates;
+mod edits;
 mod keys;
 mod memory;
 mod quotas;

@@ -7,7 +7,7 @@ use crate::routes::ranges::{self, Rules};
 use hyper::header::{CONTENT_RANGE, HeaderValue, RANGE};
 use hyper::{StatusCode, http::request::Parts};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use selvedge_dataset::{Dataset, Datasets, Entry, File, Kind};
+use selvedge_dataset::{Address, Dataset, Datasets, Entry, File, Kind, Reference};
 
 /// The headers that a reader may choose, by `response-NAME`. It can't choose how long caches keep.
 const CHOSEN: [&str; 4] =
@@ -24,6 +24,20 @@ pub async fn find(
     let dataset = open(datasets, bucket, number).await?.ok_or_else(absent)?;
     if top == b"latest" {
         return Err(use_number(&dataset));
+    }
+    // A tag can be moved too, and 404 would pass for a part that was never written.
+    if let (None, Ok(tagged)) = (number, Reference::new(bucket, &String::from_utf8_lossy(top), b""))
+    {
+        match datasets.locate(tagged).await {
+            Ok(Address { version: Some(number), .. }) => {
+                return Err(s3s::s3_error!(
+                    InvalidArgument,
+                    "a tag can be moved, so read s3://{bucket}/{number}/"
+                ));
+            }
+            Ok(_) | Err(selvedge_dataset::Error::NotFound(_)) => {}
+            Err(error) => return Err(failed(error)),
+        }
     }
     let is_key =
         number.is_some() && !path.ends_with(b"/") && !path.windows(2).any(|it| it == b"//");
