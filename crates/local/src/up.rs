@@ -38,6 +38,8 @@ pub struct UpOptions {
     pub slots: Option<u32>,
     /// The sizes that the peers take in turn.
     pub sizes: Vec<Capacity>,
+    /// Whether its peers get `--private-origins`.
+    pub private_origins: bool,
     /// The kinds of role that this program runs.
     pub kinds: Vec<SmolStr>,
 }
@@ -82,7 +84,7 @@ pub fn up(options: &UpOptions) -> Result<()> {
     let (interrupt, began) = (Interrupt::catch()?, Instant::now());
     let mut folder = Folder::open(&options.dir, &options.kinds, |existing| options.plan(existing))?;
     let (peers, manifest) = (folder.fabric.peers, options.dir.join("fabric.json"));
-    folder.sharing = peers;
+    (folder.sharing, folder.private_origins) = (peers, options.private_origins);
     folder.serve_s3()?;
     remove(&manifest)?;
     let mut fleet = Fleet::new(folder, peers, None)?;

@@ -5,6 +5,7 @@ use crate::commands::Cli;
 use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Subcommand};
 use selvedge_access::Directory;
 use selvedge_dataset::Catalog;
+use selvedge_mirror::{Index, Mirror};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_sim::{Simulator, Workload};
 use selvedge_types::RoleId;
@@ -25,11 +26,13 @@ pub struct Program {
 }
 
 impl Program {
-    /// The stock program, which has the role kinds `list`, `dataset-catalog` and `token-directory`.
+    /// The stock program, which has the role kind `list`, and those that keep datasets, mirrors and tokens.
     pub fn new() -> Program {
         let registry = Registry::stock()
             .with_role::<Catalog>()
             .with_role::<Directory>()
+            .with_role::<Mirror>()
+            .with_role::<Index>()
             .with_guard(catch_panic);
         Program { simulator: Simulator::new(registry.clone()), registry }
     }

@@ -3,13 +3,14 @@
 use crate::check::deletion::Ledger;
 use crate::sweep::{
     self, Courier, Couriers, Curators, Heir, Heirlooms, Hoard, Hoarder, Librarian, Mayflies,
-    Mayfly, Minor, Pence, Pounds, Publishers, Sweep,
+    Mayfly, Minor, Mirrors, Pence, Pounds, Publishers, Sweep,
 };
 use crate::trace::Comparison;
 use crate::users::{Script, Scripts, scripts};
 use crate::world::STACK_BYTES;
 use crate::{Error, Header, Options, Run, Workload, run};
 use selvedge_dataset::Catalog;
+use selvedge_mirror::{Index, Mirror};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_scenario::{Promise, Report, Scenario, Violation};
 use selvedge_types::SmolStr;
@@ -136,13 +137,28 @@ impl Simulator {
         if !is_wanted {
             return self;
         }
-        let with_catalog = |it: Registry| match it.kinds().contains(&Catalog::KIND.into()) {
+        self.with_stock::<Catalog>().workload(Curators)
+    }
+
+    pub(crate) fn with_mirrors(self, is_wanted: bool) -> Simulator {
+        if !is_wanted {
+            return self;
+        }
+        let (mirrors, simulator) = (Mirrors::default(), self.with_stock::<Catalog>());
+        let simulator =
+            simulator.with_stock::<Mirror>().with_stock::<Index>().workload(mirrors.clone());
+        simulator.resource(selvedge_mirror::RESOURCE, move || mirrors.clone())
+    }
+
+    /// Adds a kind that the program may have already.
+    fn with_stock<R: Role>(self) -> Simulator {
+        let with_kind = |it: Registry| match it.kinds().contains(&R::KIND.into()) {
             true => it,
-            false => it.with_role::<Catalog>(),
+            false => it.with_role::<R>(),
         };
-        let registry = with_catalog(self.registry.clone());
-        let previous = self.previous.clone().map(with_catalog);
-        Simulator { registry, previous, ..self }.workload(Curators)
+        let (registry, previous) =
+            (with_kind(self.registry.clone()), self.previous.clone().map(with_kind));
+        Simulator { registry, previous, ..self }
     }
 
     pub(crate) fn with_publishers(self, ledger: Option<Arc<Mutex<Ledger>>>) -> Simulator {

@@ -9,7 +9,7 @@ use crate::{Catalog, Cuts, Datasets, Error, Kind, Node, Options, Result, Source,
 use alloc::{format, string::String, vec::Vec};
 use percent_encoding::percent_decode_str;
 use selvedge_types::operation::Failure;
-use selvedge_types::{Duration, Hash, SmolStr};
+use selvedge_types::{Duration, Hash, PinId, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// How often an edit is laid over a newer version, while others keep getting ahead of it.
@@ -138,6 +138,24 @@ impl<S: Store> Datasets<S> {
         Err(Failure::Refused { cause, retry_after: Duration::from_secs(1) }.into())
     }
 
+    /// Stores the tree `old` with the same changes, for whoever commits whole trees. Here a put
+    /// replaces whatever is in its way, and brings its time. It also gives the size of the new pages.
+    #[doc(hidden)]
+    pub async fn overwrite(
+        &self,
+        pin: PinId,
+        cuts: Cuts,
+        old: Option<Node>,
+        puts: Node,
+        delete: &[Vec<u8>],
+    ) -> Result<(Node, u64)> {
+        let graft = Graft { datasets: self, cuts, pin, overwrites: true, added: 0.into() };
+        let root = graft
+            .folder(b"", Layers { base: old, old, puts: Some(puts) }, &deletions(delete.iter())?)
+            .await?;
+        Ok((root, graft.added.into_inner()))
+    }
+
     async fn latest(&self, name: &str) -> Result<Option<Version>> {
         match self.0.call(Catalog::of(name).resolve(name.into(), None)).await {
             Err(error) if error.is_not_kept() => Ok(None),
@@ -151,8 +169,13 @@ impl<S: Store> Datasets<S> {
             deletions(change.delete.iter().map(|it| Vec::from_iter(percent_decode_str(it))))?;
         let latest = self.latest(&commit.draft.name).await?;
         let (number, old) = (latest.map_or(0, |it| it.number), latest.map(|it| it.root));
-        let graft =
-            Graft { datasets: self, cuts: change.cuts, pin: commit.draft.pin, added: 0.into() };
+        let graft = Graft {
+            datasets: self,
+            cuts: change.cuts,
+            pin: commit.draft.pin,
+            overwrites: false,
+            added: 0.into(),
+        };
         let laid = graft
             .folder(b"", Layers { base: change.base, old, puts: Some(change.puts) }, &delete)
             .await;

@@ -16,6 +16,9 @@ pub(crate) const MOVED: &str = "another version has become the latest since this
 /// How the refusal of an edit begins that can't be laid over the latest version.
 const CONFLICT: &str = "this commit conflicts with another, so nothing was published: ";
 
+/// How the refusal of a tree begins that lacks a chunk.
+pub(crate) const NOT_WHOLE: &str = "the tree is not whole, so nothing was published: ";
+
 /// The result of anything done to a dataset.
 pub type Result<T = (), E = Error> = core::result::Result<T, E>;
 
@@ -51,6 +54,21 @@ impl Error {
     /// Whether an [edit](crate::Datasets::edit) was refused because another had changed one of its paths.
     pub fn is_conflict(&self) -> bool {
         matches!(self, Error::Role(RoleError::Rejected(cause)) if cause.starts_with(CONFLICT))
+    }
+
+    /// Whether a tree lacks a chunk, or the fabric has lost one.
+    pub fn is_hole(&self) -> bool {
+        match self {
+            Error::Role(RoleError::Rejected(cause)) => cause.starts_with(NOT_WHOLE),
+            Error::Fabric(Failure::Refused { cause, .. }) => cause == Failure::NO_GOOD_COPY,
+            other => matches!(other, Error::Broken(_)),
+        }
+    }
+
+    /// Whether a publication has failed for a passing cause, so that another may succeed.
+    pub fn needs_new_draft(&self) -> bool {
+        matches!(self, Error::Fabric(Failure::Gone(_))) && !self.is_takedown()
+            || matches!(self, Error::Role(RoleError::Rejected(cause)) if cause.ends_with("publish it again"))
     }
 
     pub(crate) fn conflict(cause: &str) -> Error {

@@ -196,6 +196,8 @@ pub(crate) struct Graft<'a, S> {
     pub datasets: &'a Datasets<S>,
     pub cuts: Cuts,
     pub pin: PinId,
+    /// Whether a put replaces whatever has its name, and what is absent may be deleted.
+    pub overwrites: bool,
     /// The size of the pages that it has stored.
     pub added: AtomicU64,
 }
@@ -220,10 +222,18 @@ fn fate<'a>(
     path: &[u8],
     [base, old, put]: [Option<&Entry>; 3],
     deletion: Option<&'a Option<Deletions>>,
+    overwrites: bool,
 ) -> Result<Fate<'a>> {
     let conflict = || Error::conflict(&format!("{} has changed", shown(path)));
     let layers = Layers { base: folder_of(base), old: folder_of(old), puts: folder_of(put) };
     let (is_deleted, inside) = (matches!(deletion, Some(None)), deletion.and_then(Option::as_ref));
+    if overwrites && (layers.old.is_none() || put.is_some() && layers.puts.is_none()) {
+        return Ok(if put.is_some() || is_deleted {
+            Fate::Becomes(put.cloned())
+        } else {
+            Fate::Stays
+        });
+    }
     if deletion.is_some() && base.is_none() || inside.is_some() && layers.base.is_none() {
         return Err(Error::NotFound(format!(
             "there is nothing to delete at or in {}",
@@ -286,7 +296,7 @@ impl<S: Store> Graft<'_, S> {
             for (name, put) in &batch {
                 let was = if has_moved { base.find(name) } else { old.find(name) };
                 let (path, entries) = (join(path, name), [was, old.find(name), put.as_ref()]);
-                fates.push((fate(&path, entries, deletions.0.get(name))?, path));
+                fates.push((fate(&path, entries, deletions.0.get(name), self.overwrites)?, path));
             }
             for (name, new) in names.iter().zip(self.settle(fates).await?) {
                 if let Some(new) = new.filter(|new| new.as_ref() != old.find(name)) {

@@ -50,6 +50,7 @@ pub struct Folder {
     s3_ports: Option<Ports>,
     /// Among how many peers the machine's memory is divided. A scenario bounds its own roles.
     pub sharing: usize,
+    pub private_origins: bool,
     _lock: File,
 }
 
@@ -100,6 +101,7 @@ impl Folder {
                 ports,
                 s3_ports: None,
                 sharing: 1,
+                private_origins: false,
                 _lock: lock,
             })
         };
@@ -174,6 +176,9 @@ impl Folder {
         if let Ports::Hosts(_) = self.ports {
             // An imitated network has no way in or out.
             flag("--allow-plain-http", "true".into());
+        }
+        if self.private_origins {
+            flag("--private-origins", "true".into());
         }
         flag("--one-of", self.sharing.to_string().into());
         self.fabric.size_of(peer).into_iter().for_each(|it| flag("--size", it.to_string().into()));

@@ -168,7 +168,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct Changes {
+pub(super) struct Changes {
     /// Let anyone read all its versions over HTTP and S3, from now on
     // Serves readers that have no token. Off, so that nothing is shown by a slip. Turn it on for
     // open data. The gain is not measured. See journal/decisions/disks/datasets.md.

@@ -16,6 +16,7 @@ mod lifecycle;
 mod load;
 mod load_worker;
 mod losses;
+mod mirror;
 mod orders;
 mod peer;
 mod peers;
@@ -84,6 +85,7 @@ commands! {
     Issue => issue,
     Rotate => rotate,
     Backup => backup,
+    Mirror => mirror,
     Token => token,
     Restore => restore,
     TakeOver => take_over,

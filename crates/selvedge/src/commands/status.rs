@@ -123,6 +123,9 @@ async fn survey(session: &Session, all: bool) -> Report {
     );
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref());
     problems.splice(..0, standstill::problems(session, statuses).await);
+    if health.is_some() && count("majority") > 0 {
+        problems.extend(super::mirror::problems(session).await);
+    }
     Report {
         view: view.version().0,
         placement_digest: view.placement_digest(),

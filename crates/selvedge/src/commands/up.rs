@@ -26,13 +26,17 @@ pub struct Args {
     /// The peers take these sizes in turn, such as 1GB,5GB [default: no limit]
     #[arg(long, value_name = "SIZE", value_delimiter = ',')]
     sizes: Vec<Capacity>,
+    /// Lets mirrors read origins at private addresses, such as this machine's
+    // As for `peer`.
+    #[arg(long)]
+    private_origins: bool,
     /// The fabric's folder
     #[arg(long, env = "SELVEDGE_DIR", default_value = DEFAULT_DIR)]
     dir: PathBuf,
 }
 
 pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
-    let Args { peers, sites, roles, slots, sizes, dir } = args;
+    let Args { peers, sites, roles, slots, sizes, private_origins, dir } = args;
     selvedge_local::up(&UpOptions {
         dir,
         peers,
@@ -40,6 +44,7 @@ pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
         roles,
         slots,
         sizes,
+        private_origins,
         kinds: program.registry().kinds(),
     })?;
     Ok(ExitCode::SUCCESS)

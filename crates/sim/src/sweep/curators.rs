@@ -113,7 +113,10 @@ fn held(user: &User) -> Datasets<Curator> {
     Datasets(Curator { user: user.clone(), stalls: None })
 }
 
-async fn read(user: &User, version: Version) -> Result<BTreeMap<Vec<u8>, Vec<u8>>, Error> {
+pub(super) async fn read(
+    user: &User,
+    version: Version,
+) -> Result<BTreeMap<Vec<u8>, Vec<u8>>, Error> {
     let (datasets, mut found) = (held(user), BTreeMap::new());
     let mut walk = datasets.walk(version.root);
     while let Some((path, entry)) = walk.next().await? {
@@ -125,7 +128,7 @@ async fn read(user: &User, version: Version) -> Result<BTreeMap<Vec<u8>, Vec<u8>
 }
 
 /// Tries again while the fabric can't answer.
-async fn patiently<T, Tried: Future<Output = Result<T, Error>>>(
+pub(super) async fn patiently<T, Tried: Future<Output = Result<T, Error>>>(
     user: &User,
     attempt: impl Fn() -> Tried,
 ) -> Result<T, Error> {

@@ -9,10 +9,12 @@ use super::counting::{Used, most_after};
 use super::freeing::audit;
 use super::records::{AUTHORS, DATASETS, PROVEN};
 use super::wholeness::{hint, note_whole};
-use super::{Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, versions};
+use super::{
+    Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, versions,
+};
 use crate::audit::{Count, Fault, Scope};
+use crate::error::{MOVED, NOT_WHOLE};
 use crate::shortcut::Witnessed;
-use crate::error::MOVED;
 use alloc::{format, vec::Vec};
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
 use selvedge_types::Hash;
@@ -99,7 +101,15 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
         if let Some(latest) = unchanged(cx, &commit)? {
             let hint = hint(cx, &name, chunks, me.pin)?;
             let new = Some((latest.root.hash, me.pin));
-            return Ok(Scope { name, after: last, last, carry: None, new, hint, tagged: Vec::new() });
+            return Ok(Scope {
+                name,
+                after: last,
+                last,
+                carry: None,
+                new,
+                hint,
+                tagged: Vec::new(),
+            });
         }
         record.apply(commit.settings);
         let pin = proof_of(cx, &commit.draft, root)?.is_none().then_some(pin);
@@ -146,7 +156,7 @@ fn proof_of(cx: &Context, draft: &Draft, root: Hash) -> Result<Option<(Scope, Co
 
 fn refusal(fault: Fault) -> Error {
     reject(match fault {
-        Fault::Broken(cause) => format!("the tree is not whole, so nothing was published: {cause}"),
+        Fault::Broken(cause) => format!("{NOT_WHOLE}{cause}"),
         Fault::Dropped(cause) | Fault::Unheard(cause) => cause + TRY_AGAIN,
     })
 }

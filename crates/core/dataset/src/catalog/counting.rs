@@ -83,7 +83,9 @@ impl Catalog {
         record.most = most;
         DATASETS.insert(cx, &scope.name, &record);
         let has_passed_some = count.witnessed.is_some_and(|it| it.beside.is_some());
-        match has_passed_some || scope.after == scope.last && scope.tagged.is_empty() && record.versions > 1 {
+        match has_passed_some
+            || scope.after == scope.last && scope.tagged.is_empty() && record.versions > 1
+        {
             true => Ok(Used::AtMost(most.unwrap_or(u64::MAX))),
             false => self.take_count(cx, scope, count, Some(new)),
         }

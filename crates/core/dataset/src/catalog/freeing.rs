@@ -61,7 +61,8 @@ pub(super) async fn advance(flow: Flow<'_, Catalog>) -> Result {
         Next::Nothing => return Ok(()),
         Next::MakePin(had) => make_pin(flow, had).await,
         Next::Audit(name, last, carry) => {
-            let scope = Scope { name, after: 0, last, carry, new: None, hint: None, tagged: Vec::new() };
+            let scope =
+                Scope { name, after: 0, last, carry, new: None, hint: None, tagged: Vec::new() };
             let found = audit(flow, &scope).await;
             flow.step_with("audited", (scope, found), |me, cx, (scope, found)| {
                 me.on_audited(cx, scope, found?)

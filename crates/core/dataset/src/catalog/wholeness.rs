@@ -51,7 +51,15 @@ pub(super) async fn vouches(flow: Flow<'_, Catalog>, draft: Draft) -> Result<boo
         let held = VERSIONS.get(cx, &(name.clone(), number))?;
         let hint = hint(cx, &name, held.map_or(0, |it| it.version.root.totals.chunks), Some(pin))?;
         let hint = hint.filter(|it| it.whole.is_some_and(|whole| whole.number == number));
-        Ok(Scope { name, after: 0, last: 0, carry: None, new: None, hint, tagged: Default::default() })
+        Ok(Scope {
+            name,
+            after: 0,
+            last: 0,
+            carry: None,
+            new: None,
+            hint,
+            tagged: Default::default(),
+        })
     })?;
     // An audit that would ask nobody is refused.
     Ok(scope.hint.is_some()

@@ -53,6 +53,10 @@ pub struct Args {
     /// The most that each peer's data folder may take, such as 500GB. It sets the peer's share.
     #[arg(long)]
     size: Option<Capacity>,
+    /// Lets mirrors read origins at private addresses.
+    // As for `peer`.
+    #[arg(long)]
+    private_origins: bool,
     /// Has each peer record to NAME.jsonl in this folder, for a run's checkers. The run restarts
     /// the peers that it kills, so this command then does not.
     #[arg(long, value_name = "DIR", help_heading = "Testing")]
@@ -138,6 +142,7 @@ fn plan(args: &Args) -> Result<Vec<Peer>> {
         command.arg("peer").arg("--credentials").arg(bundle.credentials(&name));
         command.arg("--dir").arg(bundle.data(&name));
         command.args(args.site.iter().map(|site| format!("--site={site}")));
+        command.args(args.private_origins.then_some("--private-origins=true"));
         command.arg(format!("--seed={}", args.seeds.join(",")));
         // Names are passed on, so that each peer follows them when they change.
         let named = |first: &str| {

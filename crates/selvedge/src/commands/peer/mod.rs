@@ -220,7 +220,11 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     ensure_sole_process(&settings).await?;
-    let Running { handle, mut task } = selvedge_live::start(settings)?;
+    let origins = selvedge_origins::Origins::new(options.private_origins == Some(true));
+    let registry =
+        settings.registry.clone().with_resource(selvedge_mirror::RESOURCE, origins.clone());
+    let Running { handle, mut task } = selvedge_live::start(Settings { registry, ..settings })?;
+    origins.attach(handle.clone());
     heap::tend(memory_bytes)?;
     tokio::spawn(addresses.follow(handle.clone(), selvedge_live::Alarm::new()?));
     let (tokens, accepted) = tokio::sync::watch::channel(credentials.tokens.clone());

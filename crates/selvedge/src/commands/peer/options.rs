@@ -73,6 +73,12 @@ pub struct Options {
     // journal entry.
     #[arg(long, env = "SELVEDGE_PEER_PUBLIC_READS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub public_reads: Option<bool>,
+    /// Lets mirrors read origins at private addresses, such as loopback or 10.0.0.0/8.
+    // Gains origins on your own network. Off, since the fabric's admin, or an origin's redirect, could
+    // then read any service that this host reaches. Turn it on for all peers of a fabric that mirrors
+    // such an origin. See journal/decisions/disks/mirrors.md.
+    #[arg(long, env = "SELVEDGE_PEER_PRIVATE_ORIGINS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    pub private_origins: Option<bool>,
     /// The addresses of proxies whose X-Forwarded-For tells the gateway's clients apart.
     #[arg(long, env = "SELVEDGE_PEER_PROXIES", value_name = "IP", value_delimiter = ',')]
     pub proxies: Option<Vec<IpAddr>>,
@@ -148,6 +154,7 @@ impl Options {
             https_key: self.https_key.or(beside(file.https_key)),
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
             public_reads: self.public_reads.or(file.public_reads),
+            private_origins: self.private_origins.or(file.private_origins),
             proxies: self.proxies.or(file.proxies),
             max_links: self.max_links.or(file.max_links),
             site_line: self.site_line.or(file.site_line),

@@ -1,0 +1,172 @@
+//! One run of a mirror, from its first slice to its commit.
+//!
+//! **A tree is committed only once a whole pass has found the origin equal to it.** Each file was then
+//! as the tree has it both before that pass began and when the pass came to it. So the origin had
+//! that tree when the pass began, unless a file came and went between two looks.
+
+use crate::{Fault, Plan, Slice, Sliced};
+use alloc::{boxed::Box, format, string::String};
+use selvedge_dataset::catalog::{Commit, Draft};
+use selvedge_dataset::{Error, Node};
+use selvedge_role::stored;
+use selvedge_types::Duration;
+
+/// After so many passes in a row that found changes, the origin is reported as restless.
+const PASSES: u32 = 8;
+
+/// How long a [fresh](crate::Validator::is_fresh) file takes to be so no longer.
+const SETTLING: Duration = Duration::from_secs(2);
+
+/// How far a run has come.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// How many passes over the origin have ended.
+    pub passes: u32,
+    /// How many files the present one has compared.
+    pub compared: u64,
+    /// How many all have fetched.
+    pub fetched: u64,
+    /// The size of what they have stored.
+    pub stored_bytes: u64,
+}
+
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug)]
+pub(crate) struct Job {
+    pub draft: Draft,
+    /// The latest version's tree when it began.
+    base: Option<Node>,
+    root: Option<Node>,
+    /// The tree when the present pass began, and how far that has come.
+    before: Option<Node>,
+    after: String,
+    changed: Option<String>,
+    has_fresh: bool,
+    oldest: Option<i64>,
+    pub progress: Progress,
+}
+
+/// What follows a slice.
+pub(crate) enum Next {
+    Slice(Duration),
+    /// The same, after a fault. It says whether the pass has got further all the same.
+    Retry(Fault, bool),
+    Commit(Box<Commit>),
+    /// The work is of no use.
+    GiveUp(Fault, Ruin),
+}
+
+/// Why a job's work is of no use.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ruin {
+    /// Its draft or its pin has ended, so another may succeed at once.
+    Passing,
+    /// Its tree lacks a chunk.
+    Hole,
+    /// Another would be refused too, until something changes.
+    Refused,
+}
+
+impl Ruin {
+    pub fn of(error: &Error) -> Option<Ruin> {
+        match error {
+            _ if error.is_takedown() => Some(Ruin::Refused),
+            _ if error.is_hole() => Some(Ruin::Hole),
+            _ => error.needs_new_draft().then_some(Ruin::Passing),
+        }
+    }
+}
+
+impl Job {
+    /// With `is_afresh` it takes nothing over from the `base`.
+    pub fn new(draft: Draft, base: Option<Node>, is_afresh: bool) -> Job {
+        let root = base.filter(|_| !is_afresh);
+        let (after, changed, has_fresh, oldest, progress) = Default::default();
+        Job { draft, base, root, before: root, after, changed, has_fresh, oldest, progress }
+    }
+
+    /// Whether to give it up would waste what it has fetched.
+    pub fn has_work(&self) -> bool {
+        self.root.is_some() && self.root != self.base
+    }
+
+    pub fn slice(&self, plan: &Plan) -> Slice {
+        let (source, after) = (plan.source.clone(), self.after.clone());
+        Slice {
+            source,
+            pin: self.draft.pin,
+            root: self.root,
+            after,
+            is_only_pass: plan.allows_drift,
+        }
+    }
+
+    pub fn take(&mut self, plan: &Plan, sliced: Sliced, may_shrink: bool) -> Next {
+        self.progress.compared += sliced.compared;
+        self.progress.fetched += sliced.fetched;
+        self.progress.stored_bytes += sliced.stored_bytes;
+        self.changed = sliced.changed.filter(|_| sliced.root != self.root).or(self.changed.take());
+        self.root = sliced.root;
+        self.has_fresh |= sliced.has_fresh;
+        self.oldest = self.oldest.into_iter().chain(sliced.oldest).min();
+        self.after = sliced.after.clone().unwrap_or_default();
+        match sliced.fault {
+            Some(fault) if let Some(ruin) = sliced.ruin => Next::GiveUp(fault, ruin),
+            Some(fault) => Next::Retry(fault, sliced.compared > 0),
+            None if sliced.after.is_some() => Next::Slice(Duration::ZERO),
+            None => self.end_pass(plan, may_shrink),
+        }
+    }
+
+    pub fn begin_pass(&mut self) {
+        (self.before, self.after, self.progress.compared) = (self.root, String::new(), 0);
+    }
+
+    fn end_pass(&mut self, plan: &Plan, may_shrink: bool) -> Next {
+        let is_steady = self.before == self.root;
+        let has_fresh = core::mem::take(&mut self.has_fresh);
+        self.progress.passes += 1;
+        self.begin_pass();
+        if !is_steady && !plan.allows_drift {
+            if self.progress.passes < PASSES {
+                return Next::Slice(SETTLING * has_fresh.into());
+            }
+            let cause = format!(
+                "the origin has not stood still for one pass in {}, and last changed {}; to take each file \
+                 as it comes, add the mirror with --allow-drift",
+                self.progress.passes,
+                self.changed.as_deref().unwrap_or_default()
+            );
+            return Next::Retry(Fault::new(cause), false);
+        }
+        let Some(root) = self.root.filter(|it| it.totals.files > 0) else {
+            return Next::GiveUp(Fault::new("the origin lists no file"), Ruin::Refused);
+        };
+        let (old, new) = (self.base.unwrap_or(root).totals, root.totals);
+        let least = u128::from(100 - plan.max_shrink_percent);
+        let has_shrunk = |old: u64, new: u64| u128::from(new) * 100 < u128::from(old) * least;
+        if !may_shrink && (has_shrunk(old.files, new.files) || has_shrunk(old.bytes, new.bytes)) {
+            return Next::GiveUp(
+                Fault::new(format!(
+                    "the origin has shrunk by over {}%, from {} files of {} bytes to {} of {}; if that is right, \
+                 give `selvedge mirror sync {} --allow-shrink`",
+                    plan.max_shrink_percent,
+                    old.files,
+                    old.bytes,
+                    new.files,
+                    new.bytes,
+                    self.draft.name
+                )),
+                Ruin::Refused,
+            );
+        }
+        Next::Commit(Box::new(Commit {
+            added: self.progress.stored_bytes,
+            keep: plan.keep,
+            oldest_change: Some(self.oldest.unwrap_or(i64::MAX)),
+            ..Commit::of(self.draft.clone(), root)
+        }))
+    }
+}

@@ -1,0 +1,30 @@
+//! Mirrors: datasets that follow an origin outside the fabric.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `origin` | What is asked of an origin, and how a tree remembers its validators |
+//! | `slice` | A few seconds of comparing a tree with the origin, and of fetching what differs |
+//! | `job` | What follows a slice: another, a commit, or a refusal |
+//! | `role` | The role that keeps a mirror's schedule and progress, and commits |
+//! | `index` | The role that has the mirrors' names |
+//!
+//! It does no IO. The role's owner runs each slice as an effect on the resource [`RESOURCE`], so no
+//! file's bytes pass through the role, and another owner goes on from the last slice.
+#![no_std]
+
+extern crate alloc;
+
+mod index;
+mod job;
+mod origin;
+mod role;
+mod slice;
+
+pub use index::{Index, IndexRef};
+pub use job::Progress;
+pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
+pub use role::{Mirror, MirrorRef, Plan, Status};
+pub use slice::{Slice, Sliced};
+
+/// The name of the resource that is given a [`Slice`], and answers with what [`Slice::run`] gives.
+pub const RESOURCE: &str = "selvedge-origins";

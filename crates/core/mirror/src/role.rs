@@ -1,0 +1,363 @@
+//! The role that keeps one mirror's schedule and progress. Its name is the dataset's.
+
+use crate::job::{Job, Next, Ruin};
+use crate::{Fault, Index, Progress, RESOURCE, Slice, Sliced, Source};
+use alloc::string::{String, ToString};
+use alloc::{boxed::Box, format};
+use selvedge_dataset::catalog::{Commit, LEASE};
+use selvedge_dataset::{Catalog, Settings};
+use selvedge_role::{Caller, Context, Error, Flow, Result, ensure, role, stored};
+use selvedge_types::Duration;
+
+const NEXT: &str = "next";
+const RENEWAL: &str = "renewal";
+
+/// The wait after a fault doubles from the first of these up to the second, or up to the period.
+const FIRST_RETRY_MS: u64 = 1000;
+const LAST_RETRY_MS: u64 = 3_600_000;
+/// An open draft keeps its catalog from freeing space, so what has been fetched waits for no longer.
+/// No origin is left alone for longer either.
+const PATIENCE_MS: u64 = 24 * 3_600_000;
+/// After so many holes one job fetches everything again, which mends what the fabric has lost.
+const AFRESH: u32 = 2;
+/// A mirror is stale once it has missed two periods and this much.
+const SLACK_MS: u64 = 60_000;
+
+/// What a mirror is to do.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// The origin.
+    pub source: Source,
+    /// From the start of one run to that of the next.
+    pub every_ms: u64,
+    /// Retires all but this many of the newest versions.
+    pub keep: Option<u64>,
+    /// Changes to the dataset, which come with the next run that succeeds.
+    pub settings: Settings,
+    /// A tree that has lost more than this of its files or its bytes is refused.
+    pub max_shrink_percent: u8,
+    /// Whether one pass is enough, so that a version's files may be from different moments.
+    pub allows_drift: bool,
+}
+
+/// How a mirror stands. Times are in milliseconds since 1970.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Its origin.
+    pub url: String,
+    /// Its period.
+    pub every_ms: u64,
+    /// Of the run that is under way.
+    pub progress: Option<Progress>,
+    /// When a run last succeeded, and the version that it gave.
+    pub success: Option<(u64, u64)>,
+    /// When something last failed and why, unless a run has succeeded since.
+    pub error: Option<(u64, String)>,
+    /// Whether it has long been without success.
+    pub is_stale: bool,
+    /// How many passes have begun, and the last of them that has led to a version.
+    pub begun: u64,
+    /// See [`Status::begun`].
+    pub succeeded: u64,
+    /// How many faults there have been since it last got further.
+    pub faults: u32,
+}
+
+impl Status {
+    /// After so many faults in a row, whoever has asked for a run no longer waits for it.
+    pub const GRAVE: u32 = 3;
+}
+
+/// The role that keeps the dataset of its name equal to an origin.
+#[stored(crate = selvedge_role)]
+#[derive(Debug, Default)]
+pub struct Mirror {
+    plan: Option<Plan>,
+    /// Rises when the job is dropped, so that a step that is under way comes to nothing.
+    epoch: u64,
+    is_stepping: bool,
+    job: Option<Job>,
+    began_ms: u64,
+    /// Whether somebody has asked for a run since the present pass began.
+    is_asked: bool,
+    may_shrink: bool,
+    /// How many jobs have met a hole since the last success.
+    holes: u32,
+    /// The origin is not asked before this.
+    quiet_ms: u64,
+    faults: u32,
+    /// When it last got further.
+    moved_ms: u64,
+    added_ms: u64,
+    begun: u64,
+    succeeded: u64,
+    success: Option<(u64, u64)>,
+    error: Option<(u64, String)>,
+}
+
+#[stored(crate = selvedge_role)]
+enum Step {
+    Nothing,
+    Begin,
+    Slice(Box<Slice>),
+}
+
+/// Whoever names an origin has peers make requests.
+pub(crate) fn check_admin(cx: &Context) -> Result {
+    match cx.caller() {
+        Caller::Admin => Ok(()),
+        other => {
+            Err(Error::Forbidden(format!("mirrors take the admin token, and {other} has called")))
+        }
+    }
+}
+
+impl Mirror {
+    /// Has the next step taken after `wait`, or once the origin may be asked again.
+    fn go_on(&self, cx: &mut Context, wait: Duration) {
+        let quiet =
+            Duration::from_millis(self.quiet_ms.saturating_sub(cx.now_ms()).min(PATIENCE_MS));
+        if self.plan.is_some() {
+            cx.set_timer(NEXT, wait.max(quiet), Mirror::at(cx.name()).advance());
+        }
+    }
+
+    fn drop_job(&mut self, cx: &mut Context) {
+        self.epoch += 1;
+        cx.cancel_timer(RENEWAL);
+        if let Some(Job { draft, progress, .. }) = self.job.take() {
+            cx.send(Catalog::of(&draft.name).abandon(draft.name, draft.id, progress.stored_bytes));
+        }
+    }
+
+    fn period(&self) -> u64 {
+        self.plan.as_ref().map_or(0, |it| it.every_ms)
+    }
+
+    fn on_fault(&mut self, cx: &mut Context, fault: Fault) -> Duration {
+        let now = cx.now_ms();
+        let wait = (FIRST_RETRY_MS << self.faults.min(32)).min(LAST_RETRY_MS).min(self.period());
+        self.faults = self.faults.saturating_add(1);
+        self.may_shrink &= self.faults < Status::GRAVE;
+        self.quiet_ms = now + fault.retry_after_ms.min(PATIENCE_MS);
+        self.error = Some((now, format!("{:.2000}", fault.cause)));
+        if !self.job.as_ref().is_some_and(Job::has_work) && self.faults > 8
+            || now > self.moved_ms + PATIENCE_MS
+        {
+            self.drop_job(cx);
+        }
+        Duration::from_millis(wait)
+    }
+
+    /// Gives the commit that is due, if one is.
+    fn on_sliced(&mut self, cx: &mut Context, sliced: Sliced) -> Option<Commit> {
+        let (job, plan) = self.job.as_mut().zip(self.plan.as_ref())?;
+        let passes = job.progress.passes;
+        let next = job.take(plan, sliced, self.may_shrink);
+        let (has_passed, settings) = (job.progress.passes > passes, plan.settings);
+        if matches!(next, Next::Slice(_) | Next::Commit(_) | Next::Retry(_, true)) {
+            (self.faults, self.moved_ms) = (0, cx.now_ms());
+        }
+        let wait = match next {
+            Next::Commit(commit) => return Some(Commit { settings, ..*commit }),
+            Next::Slice(wait) => wait,
+            Next::Retry(fault, _) => self.on_fault(cx, fault),
+            Next::GiveUp(fault, ruin) => self.give_up(cx, fault, ruin),
+        };
+        if has_passed && self.job.is_some() {
+            (self.begun, self.is_asked) = (self.begun + 1, false);
+        }
+        self.go_on(cx, wait);
+        None
+    }
+
+    /// Drops the job, and gives the wait until the next.
+    fn give_up(&mut self, cx: &mut Context, fault: Fault, ruin: Ruin) -> Duration {
+        // The first hole may be in the job's own chunks, and a later one is in the dataset's.
+        self.holes = if ruin == Ruin::Hole { self.holes.saturating_add(1) } else { self.holes };
+        self.drop_job(cx);
+        let soon = self.on_fault(cx, fault);
+        self.may_shrink &= self.is_asked || ruin != Ruin::Refused;
+        match ruin {
+            Ruin::Passing => soon,
+            Ruin::Hole if self.holes <= AFRESH => soon,
+            Ruin::Hole | Ruin::Refused => self.until_next_run(cx),
+        }
+    }
+
+    fn until_next_run(&self, cx: &Context) -> Duration {
+        let passed = cx.now_ms().saturating_sub(self.began_ms);
+        Duration::from_millis(if self.is_asked { 0 } else { self.period().saturating_sub(passed) })
+    }
+
+    fn on_committed(&mut self, cx: &mut Context, committed: Result<u64>) {
+        let wait = match committed {
+            Ok(number) => {
+                self.job = None;
+                self.drop_job(cx);
+                (self.success, self.succeeded) = (Some((cx.now_ms(), number)), self.begun);
+                (self.error, self.holes) = (None, 0);
+                self.may_shrink &= self.is_asked;
+                self.plan.iter_mut().for_each(|it| it.settings = Settings::default());
+                self.until_next_run(cx)
+            }
+            Err(error) => {
+                let error = selvedge_dataset::Error::from(error);
+                self.give_up(
+                    cx,
+                    Fault::new(error.to_string()),
+                    Ruin::of(&error).unwrap_or(Ruin::Refused),
+                )
+            }
+        };
+        self.go_on(cx, wait);
+    }
+
+    fn plan_step(&mut self, _: &mut Context) -> Result<(Step, u64)> {
+        let step = match (&self.plan, &self.job) {
+            (Some(_), None) if !self.is_stepping => Step::Begin,
+            (Some(plan), Some(job)) if !self.is_stepping => Step::Slice(job.slice(plan).into()),
+            _ => return Ok((Step::Nothing, 0)),
+        };
+        self.is_stepping = true;
+        Ok((step, self.epoch))
+    }
+}
+
+async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
+    let (name, catalog) = (String::from(flow.name()), Catalog::of(flow.name()));
+    let draft = flow.call(catalog.begin(name.clone())).await?;
+    let base = match draft.base {
+        Some(base) => {
+            flow.call(catalog.resolve(name, Some(base.number))).await?.map(|it| it.version.root)
+        }
+        None => None,
+    };
+    flow.step_with("begun", (draft, base, epoch), |me, cx, (draft, base, epoch)| {
+        // Otherwise the draft ends with its lease.
+        if me.epoch == epoch {
+            cx.every(RENEWAL, LEASE / 4, Mirror::at(cx.name()).renew());
+            me.job = Some(Job::new(draft, base, me.holes == AFRESH));
+            (me.began_ms, me.moved_ms, me.begun, me.is_asked) =
+                (cx.now_ms(), cx.now_ms(), me.begun + 1, false);
+            me.go_on(cx, Duration::ZERO);
+        }
+        Ok(())
+    })
+}
+
+async fn slice(flow: Flow<'_, Mirror>, slice: Slice, epoch: u64) -> Result {
+    let sliced: Sliced = flow.outside(RESOURCE, &slice).await?;
+    let commit = flow.step_with("sliced", (sliced, epoch), |me, cx, (sliced, epoch)| {
+        Ok((me.epoch == epoch).then(|| me.on_sliced(cx, sliced)).flatten())
+    })?;
+    let Some(commit) = commit else { return Ok(()) };
+    let committed = flow.call(Catalog::of(flow.name()).commit(commit)).await.map(|it| it.number);
+    flow.step_with("committed", (committed, epoch), |me, cx, (committed, epoch)| {
+        if me.epoch == epoch {
+            me.on_committed(cx, committed);
+        }
+        Ok(())
+    })
+}
+
+#[role(kind = "dataset-mirror", crate = selvedge_role)]
+impl Mirror {
+    /// Begins to mirror an origin, or changes how. Another origin ends the run that is under way.
+    pub async fn add(flow: Flow<'_, Self>, plan: Plan) -> Result {
+        flow.step_with("check", plan.clone(), |_, cx, plan| {
+            check_admin(cx)?;
+            selvedge_dataset::check_name(cx.name())?;
+            ensure!(
+                (FIRST_RETRY_MS..1 << 42).contains(&plan.every_ms),
+                "a period is from a second to a century"
+            );
+            ensure!(plan.keep != Some(0), "keep at least 1 version");
+            ensure!(plan.max_shrink_percent <= 100, "nothing shrinks by over 100%");
+            Ok(())
+        })?;
+        flow.call(Index::of_fabric().note(flow.name().into(), true)).await?;
+        flow.step_with("set", plan, |me, cx, plan| {
+            let place = |it: &Plan| (it.source.url.clone(), it.source.endpoint.clone());
+            if me.plan.as_ref().map(place) != Some(place(&plan)) {
+                me.drop_job(cx);
+                (me.added_ms, me.quiet_ms, me.success, me.error) = (cx.now_ms(), 0, None, None);
+            }
+            // The pass under way has gone by other rules, and a removal may have come in between.
+            me.job.iter_mut().for_each(Job::begin_pass);
+            (me.epoch, me.begun) = (me.epoch + 1, me.begun + 1);
+            cx.send(Index::of_fabric().note(cx.name().into(), true));
+            (me.plan, me.faults, me.is_asked) = (Some(plan), 0, true);
+            me.go_on(cx, Duration::ZERO);
+            Ok(())
+        })
+    }
+
+    /// Ends the mirror. Its dataset stays.
+    pub fn remove(&mut self, cx: &mut Context) -> Result {
+        check_admin(cx)?;
+        ensure!(self.plan.take().is_some(), "there is no mirror called {}", cx.name());
+        self.drop_job(cx);
+        self.may_shrink = false;
+        cx.cancel_timer(NEXT);
+        cx.send(Index::of_fabric().note(cx.name().into(), false));
+        Ok(())
+    }
+
+    /// Has it look at the origin now. That is done once [`Status::succeeded`] is above the answer.
+    pub fn sync(&mut self, cx: &mut Context, may_shrink: bool) -> Result<u64> {
+        check_admin(cx)?;
+        ensure!(self.plan.is_some(), "there is no mirror called {}", cx.name());
+        (self.is_asked, self.faults) = (true, 0);
+        self.may_shrink |= may_shrink;
+        // A pause between two passes is no longer than it must be.
+        if self.job.is_none() || self.error.is_some() {
+            self.go_on(cx, Duration::ZERO);
+        }
+        Ok(self.begun)
+    }
+
+    /// How it stands, unless there is no such mirror.
+    pub fn status(&self, cx: &Context) -> Option<Status> {
+        let &Plan { ref source, every_ms, .. } = self.plan.as_ref()?;
+        let since = cx.now_ms().saturating_sub(self.success.map_or(self.added_ms, |it| it.0));
+        let is_moving = self.job.is_some() && self.error.is_none();
+        Some(Status {
+            url: source.url.clone(),
+            every_ms,
+            progress: self.job.as_ref().map(|it| it.progress),
+            success: self.success,
+            error: self.error.clone(),
+            is_stale: !is_moving && since > 2 * every_ms + SLACK_MS,
+            begun: self.begun,
+            succeeded: self.succeeded,
+            faults: self.faults,
+        })
+    }
+
+    fn renew(&mut self, cx: &mut Context) {
+        if let Some(Job { draft, .. }) = &self.job {
+            cx.send(Catalog::of(&draft.name).renew(draft.clone()));
+        }
+    }
+
+    async fn advance(flow: Flow<'_, Self>) -> Result {
+        let ended = match flow.step("plan", Mirror::plan_step)? {
+            (Step::Nothing, _) => return Ok(()),
+            (Step::Begin, epoch) => begin(flow, epoch).await,
+            (Step::Slice(it), epoch) => slice(flow, *it, epoch).await,
+        };
+        flow.step_with("end", ended, |me, cx, ended| {
+            me.is_stepping = false;
+            if let Err(error) = ended {
+                let wait = me.on_fault(cx, Fault::new(error.to_string()));
+                me.go_on(cx, wait);
+            } else if cx.timer(NEXT).is_none() {
+                me.go_on(cx, Duration::ZERO);
+            }
+            Ok(())
+        })
+    }
+}

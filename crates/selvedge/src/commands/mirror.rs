@@ -1,0 +1,228 @@
+//! `selvedge mirror`.
+
+use super::dataset::Changes;
+use crate::Program;
+use crate::cli::{Fabric, Session, output};
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use selvedge_dataset::{Modified, check_name};
+use selvedge_mirror::{Index, Keys, Mirror, Plan, Source, Status};
+use selvedge_types::Duration;
+use serde_json::{Value, json};
+use std::process::ExitCode;
+
+/// How often `sync` looks.
+const LOOK: Duration = Duration::from_millis(100);
+
+/// How long `status` waits for the mirrors. It has other words for a fabric that does not answer.
+const GLANCE: Duration = Duration::from_secs(1);
+
+/// Keep datasets equal to origins that speak HTTP or S3
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Begin to mirror an origin as the dataset NAME, or change how
+    Add(Add),
+    /// Show each mirror's progress, last success and last error
+    List {
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Look at the origin now, wait until the dataset equals it, and print NAME@VERSION
+    Sync {
+        /// The mirror
+        name: String,
+        /// This once, take a tree that has shrunk by more than --max-shrink
+        // Lets a real removal through. Off, since a half-mounted origin looks the same. Turn it on once
+        // you have looked at the origin. See journal/decisions/disks/mirrors.md.
+        #[arg(long)]
+        allow_shrink: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// End a mirror; its dataset stays
+    Remove {
+        /// The mirror
+        name: String,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+}
+
+#[derive(clap::Args)]
+struct Add {
+    /// The dataset
+    name: String,
+    /// A folder's page, such as https://host/pub/, or s3://BUCKET/PREFIX
+    origin: String,
+    /// How often to look at the origin
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    every: Duration,
+    /// Retire all but the newest N versions
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    keep: Option<u64>,
+    /// Refuse a tree that has lost more than this of its files or its bytes
+    #[arg(long, value_name = "PERCENT", default_value = "20%", value_parser = parse_percent)]
+    max_shrink: u8,
+    /// Take each file as it comes, and don't wait for the whole origin to stand still
+    // Mirrors an origin that never rests, in half the requests. Off, since a version may then mix files
+    // that the origin never had together. Turn it on if each file stands alone. See
+    // journal/decisions/disks/mirrors.md.
+    #[arg(long)]
+    allow_drift: bool,
+    /// The S3 server, unless it is Amazon's
+    #[arg(long, value_name = "URL")]
+    endpoint: Option<String>,
+    /// The bucket's region [default: us-east-1]
+    #[arg(long)]
+    region: Option<String>,
+    /// Sign with this command's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, which the fabric then keeps
+    // Reads a private bucket. Off, since three peers then store the keys. Turn it on with keys that can
+    // only read that bucket. See journal/decisions/disks/mirrors.md.
+    #[arg(long)]
+    signed: bool,
+    #[command(flatten)]
+    changes: Changes,
+    #[command(flatten)]
+    fabric: Fabric,
+}
+
+fn parse_percent(text: &str) -> Result<u8> {
+    text.trim_end_matches('%').parse().ok().filter(|&it| it <= 100).context("give from 0% to 100%")
+}
+
+pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
+    match action {
+        Action::Add(it) => add(it),
+        Action::List { fabric } => fabric.run(list),
+        Action::Sync { name, allow_shrink, fabric } => {
+            fabric.run(async |it| sync(it, &name, allow_shrink).await)
+        }
+        Action::Remove { name, fabric } => fabric.run(async |session| {
+            status_of(session, &name).await?;
+            session.client.invoke(Mirror::at(&name).remove()).await?;
+            session.output.print(&json!({ "removed": name }), || {
+                format!("mirror {name}: removed; its dataset stays")
+            })
+        }),
+    }
+}
+
+fn add(it: Add) -> Result<ExitCode> {
+    let key = |name| std::env::var(name).with_context(|| format!("--signed needs {name}"));
+    let keys = match it.signed {
+        true => Some(Keys { id: key("AWS_ACCESS_KEY_ID")?, secret: key("AWS_SECRET_ACCESS_KEY")? }),
+        false => None,
+    };
+    let (name, source) =
+        (it.name, Source { url: it.origin, endpoint: it.endpoint, region: it.region, keys });
+    check_name(&name)?;
+    selvedge_origins::check(&source).map_err(anyhow::Error::msg)?;
+    let plan = Plan {
+        source,
+        every_ms: it.every.as_millis().try_into().unwrap_or(u64::MAX),
+        keep: it.keep,
+        settings: it.changes.into(),
+        max_shrink_percent: it.max_shrink,
+        allows_drift: it.allow_drift,
+    };
+    it.fabric.run(async |session| {
+        session.client.invoke(Mirror::at(&name).add(plan)).await?;
+        let text = || format!("mirror {name}: begun; `mirror sync {name}` waits for it");
+        session.output.print(&json!({ "added": name }), text)
+    })
+}
+
+async fn status_of(session: &Session, name: &str) -> Result<Status> {
+    check_name(name)?;
+    let status = session.client.invoke(Mirror::at(name).status()).await?;
+    status.with_context(|| format!("there is no mirror called {name}"))
+}
+
+async fn sync(session: &Session, name: &str, allow_shrink: bool) -> Result<()> {
+    status_of(session, name).await?;
+    let begun = session.client.invoke(Mirror::at(name).sync(allow_shrink)).await?;
+    let bar = output::progress(None);
+    let ended = loop {
+        tokio::time::sleep(LOOK).await;
+        match status_of(session, name).await? {
+            Status { success: Some((_, number)), succeeded, .. } if succeeded > begun => {
+                break Ok(number);
+            }
+            Status { error: Some((_, cause)), faults, progress, begun: now, .. }
+                if faults >= Status::GRAVE || faults > 0 && progress.is_none() && now > begun =>
+            {
+                break Err(Session::failed(format!("mirror {name}: {cause}")));
+            }
+            status => bar.set_position(status.progress.map_or(0, |it| it.stored_bytes)),
+        }
+    };
+    bar.finish_and_clear();
+    let number = ended?;
+    session.output.print(&json!({ "name": name, "version": number }), || format!("{name}@{number}"))
+}
+
+async fn all(session: &Session) -> Result<Vec<(String, Status)>> {
+    let names = session.client.invoke(Index::of_fabric().names()).await?;
+    let asking = stream::iter(names).map(async |name| {
+        let status = session.client.invoke(Mirror::at(&name).status()).await?;
+        anyhow::Ok(status.map(|it| (name, it)))
+    });
+    Ok(asking.buffered(32).try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+/// What `status` says of mirrors.
+pub(super) async fn problems(session: &Session) -> Vec<String> {
+    let all = tokio::time::timeout(GLANCE, all(session)).await.ok().and_then(Result::ok);
+    let stale = all.into_iter().flatten().filter(|it| it.1.is_stale);
+    Vec::from_iter(stale.map(|(name, it)| {
+        let since =
+            it.success.map_or("it was added".into(), |it| Modified::from_ms(it.0).to_string());
+        format!(
+            "the mirror {name} is stale, with no success since {since}: {}",
+            it.error.unwrap_or_default().1
+        )
+    }))
+}
+
+async fn list(session: &Session) -> Result<()> {
+    let all = all(session).await?;
+    let header = ["NAME", "ORIGIN", "EVERY", "LAST SUCCESS", "NOW", "LAST ERROR"];
+    let report = json!({ "mirrors": Vec::from_iter(all.iter().map(describe)) });
+    session.output.print(&report, || output::table(&header, all.iter().map(row)))
+}
+
+fn describe((name, it): &(String, Status)) -> Value {
+    json!({
+        "name": name, "origin": it.url, "every_ms": it.every_ms, "stale": it.is_stale, "progress": it.progress,
+        "last_success": it.success.map(|(at, version)| json!({ "at_ms": at, "version": version })),
+        "last_error": it.error.as_ref().map(|(at, cause)| json!({ "at_ms": at, "cause": cause })),
+    })
+}
+
+fn row((name, it): &(String, Status)) -> [String; 6] {
+    let now = match it.progress {
+        _ if it.is_stale => "stale".into(),
+        Some(it) => {
+            let (pass, size) = (it.passes + 1, output::bytes(it.stored_bytes));
+            format!("pass {pass}: {} compared; {} fetched, {size}", it.compared, it.fetched)
+        }
+        None => "idle".into(),
+    };
+    [
+        name.clone(),
+        it.url.clone(),
+        humantime::format_duration(Duration::from_millis(it.every_ms)).to_string(),
+        it.success
+            .map_or("never".into(), |(at, number)| format!("{} @{number}", Modified::from_ms(at))),
+        now,
+        it.error
+            .as_ref()
+            .map_or(String::new(), |(at, cause)| format!("{} {cause}", Modified::from_ms(*at))),
+    ]
+}

@@ -1,0 +1,243 @@
+//! A workload in which a mirror follows an origin that changes, fails and is caught in mid-write.
+//!
+//! Every version must be a tree that the origin had, and the last one the tree that it has. The role is
+//! the real one. Its slices are the real ones too, but the first site's user runs them, since a
+//! simulated resource can't wait.
+
+use super::curators::{patiently, read};
+use crate::{User, Verdict, Workload};
+use futures_util::future::{Either, select};
+use futures_util::{Stream, StreamExt, stream};
+use selvedge_dataset::{Cuts, Error};
+use selvedge_mirror::{Body, Fault, Listed, Mirror, Origin, Plan, Slice, Source, Validator};
+use selvedge_role::Resource;
+use selvedge_types::operation::OutsideEffect;
+use selvedge_types::{Bytes, Duration, Generation, Rng};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const NAME: &str = "mirrored";
+
+/// Only these are ever deleted. A file that comes and goes between two looks is beyond the promise.
+const FIRST: [&str; 6] = ["a", "b.csv", "b/c", "b/d/e", "f/g", "h"];
+const LATER: [&str; 5] = ["a/now-a-folder", "b/d", "b/x", "f", "z/y/x"];
+
+/// How long after recovery the mirror must have caught up.
+const LIMIT: Duration = Duration::from_secs(600);
+
+/// Each file's content, by a number that no other has had.
+type Tree = BTreeMap<Vec<u8>, u64>;
+
+/// An effect, as one owner has sent it.
+type Ticket = (Generation, u64, u64);
+
+#[derive(Default)]
+struct State {
+    /// All that the origin has had, the present last.
+    trees: Vec<Tree>,
+    fails: bool,
+    is_served: bool,
+    generation: Generation,
+    asked: Option<(Ticket, Slice)>,
+    answered: Option<(Ticket, Bytes)>,
+}
+
+/// The origin, the resource and the workload of one run.
+#[derive(Clone, Default)]
+pub struct Mirrors(Arc<Mutex<State>>);
+
+fn content(number: u64) -> Vec<u8> {
+    let mut bytes = vec![0; [9, 400, 400, 3000][number as usize % 4]];
+    Rng::new(number ^ 0x6f72_6967).fill(&mut bytes);
+    bytes
+}
+
+fn contents(tree: &Tree) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    tree.iter().map(|(path, &number)| (path.clone(), content(number))).collect()
+}
+
+fn validator(number: u64) -> Validator {
+    Validator { tag: Some(number.to_string()), ..Validator::default() }
+}
+
+impl Resource for Mirrors {
+    fn apply(&self, effect: &OutsideEffect) -> Result<Bytes, String> {
+        let (mut state, generation) = (self.state(), effect.fence.generation);
+        let slice: Slice = serde_json::from_slice(&effect.payload).expect("a mirror sends slices");
+        let ticket = (generation, effect.origin, effect.seq);
+        state.generation = state.generation.max(generation);
+        match &state.answered {
+            _ if generation < state.generation => Err("a later owner has been here".into()),
+            Some((answered, answer)) if *answered == ticket => Ok(answer.clone()),
+            _ if !state.is_served => {
+                Ok(serde_json::to_vec(&slice.failed(Fault::new("closed"))).expect("JSON").into())
+            }
+            _ => {
+                state.asked = Some((ticket, slice));
+                Err("the slice is under way".into())
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Simulated(Mirrors, User);
+
+impl Simulated {
+    /// What the origin has after a while, unless it fails.
+    async fn ask(&self) -> Result<Tree, Fault> {
+        let span = if self.1.random(100) == 0 { 6000 } else { 30 };
+        self.1.sleep(Duration::from_millis(self.1.random(span))).await;
+        let state = self.0.state();
+        match state.fails && self.1.random(40) == 0 {
+            true => Err(Fault::new("the origin has failed")),
+            false => Ok(state.trees.last().cloned().unwrap_or_default()),
+        }
+    }
+}
+
+impl Origin for Simulated {
+    /// Each name is as of another moment.
+    fn list(&self, after: &[u8]) -> impl Stream<Item = Result<Listed, Fault>> {
+        stream::try_unfold(after.to_vec(), move |after| async move {
+            let next = self.ask().await?.into_iter().find(|it| it.0 > after);
+            Ok(next.map(|(path, number)| {
+                let validator = (self.1.random(2) == 0).then(|| validator(number));
+                (Listed { path: path.clone(), validator }, path)
+            }))
+        })
+    }
+
+    async fn look(&self, path: &[u8]) -> Result<Option<Validator>, Fault> {
+        Ok(self.ask().await?.get(path).copied().map(validator))
+    }
+
+    /// A file's second half is from whatever has been written over it by then.
+    async fn read(&self, path: &[u8]) -> Result<Option<(Validator, Body)>, Fault> {
+        let Some(&number) = self.ask().await?.get(path) else { return Ok(None) };
+        let (origin, path, mut first) = (self.clone(), path.to_vec(), content(number));
+        first.truncate(first.len() / 2);
+        let half = first.len();
+        let second = async move {
+            let now = origin.ask().await?.get(&path).copied().unwrap_or(number);
+            Ok(content(now).into_iter().skip(half).collect())
+        };
+        Ok(Some((
+            validator(number),
+            stream::iter([Ok(first.into())]).chain(stream::once(second)).boxed(),
+        )))
+    }
+}
+
+impl Mirrors {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a panic ends the run")
+    }
+
+    /// Runs slices for as long as `work` takes.
+    async fn serving<T>(&self, user: &User, work: impl Future<Output = T>) -> T {
+        let (origin, datasets) = (Simulated(self.clone(), user.clone()), user.datasets());
+        let serve = async {
+            loop {
+                user.sleep(Duration::from_millis(20)).await;
+                let Some((ticket, slice)) = self.state().asked.clone() else { continue };
+                let sliced = slice.run(&datasets, &origin, Cuts::TINY).await;
+                let mut state = self.state();
+                state.answered = Some((ticket, serde_json::to_vec(&sliced).expect("JSON").into()));
+                state.asked.take_if(|it| it.0 == ticket);
+            }
+        };
+        self.state().is_served = true;
+        let (Either::Left((ended, _)) | Either::Right((ended, _))) =
+            select(pin!(work), pin!(serve)).await;
+        self.state().is_served = false;
+        ended
+    }
+
+    /// Changes two files at one moment, so that a version with only one of them shows.
+    fn change(&self, user: &User) {
+        let mut state = self.state();
+        let mut tree = state.trees.last().cloned().unwrap_or_default();
+        for number in [0, 1].map(|it| 100 + 2 * state.trees.len() as u64 + it) {
+            let path =
+                FIRST.iter().chain(&LATER).nth(user.random(11) as usize).expect("there are 11");
+            let is_in = |inner: &[u8], outer: &[u8]| inner.starts_with(&[outer, b"/"].concat());
+            let (is_first, path) = (FIRST.contains(path), path.as_bytes());
+            if is_first && tree.len() > 2 && user.random(3) == 0 {
+                tree.remove(path);
+            } else if (!is_first || tree.contains_key(path))
+                && !tree.keys().any(|it| is_in(it, path) || is_in(path, it))
+            {
+                tree.insert(path.into(), number);
+            }
+        }
+        state.trees.push(tree);
+    }
+
+    async fn catch_up(&self, user: &User) -> Verdict {
+        let (mirror, give_up) = (Mirror::at(NAME), user.now() + LIMIT);
+        let begun = patiently(user, async || Ok(user.call(mirror.sync(false)).await?)).await?;
+        loop {
+            match user.call(mirror.status()).await {
+                Ok(Some(status)) if status.succeeded > begun => return Ok(()),
+                status if user.now() > give_up => {
+                    return Err(format!("the mirror lags: {status:?}"));
+                }
+                _ => user.sleep(Duration::from_millis(200)).await,
+            }
+        }
+    }
+}
+
+impl Workload for Mirrors {
+    type Record = ();
+
+    async fn prepare(&self, user: User) -> Verdict {
+        self.state().trees.push(FIRST.iter().map(|it| it.as_bytes().into()).zip(0..).collect());
+        let plan = Plan {
+            source: Source { url: "http://origin.example/".into(), ..Source::default() },
+            every_ms: 2000,
+            keep: Some(4),
+            settings: Default::default(),
+            max_shrink_percent: 100,
+            allows_drift: false,
+        };
+        let add = async || Ok::<_, Error>(user.call(Mirror::at(NAME).add(plan.clone())).await?);
+        Ok(patiently(&user, add).await?)
+    }
+
+    async fn run(&self, user: User) -> Verdict {
+        if user.site() > 0 {
+            return Ok(());
+        }
+        self.state().fails = true;
+        let changing = async {
+            while !user.is_over() {
+                let span = if user.random(2) == 0 { 300 } else { 8000 };
+                user.sleep(Duration::from_millis(user.random(span))).await;
+                self.change(&user);
+            }
+        };
+        self.serving(&user, changing).await;
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        self.state().fails = false;
+        self.serving(&user, self.catch_up(&user)).await?;
+        let (datasets, had) =
+            (user.datasets(), Vec::from_iter(self.state().trees.iter().map(contents)));
+        let mut last = None;
+        for version in patiently(&user, || datasets.versions(NAME)).await? {
+            let found = patiently(&user, || read(&user, version)).await?;
+            if !had.contains(&found) {
+                return Err(format!("{NAME}@{} is no tree that the origin had", version.number));
+            }
+            last = Some(found);
+        }
+        (last.as_ref() == had.last())
+            .then_some(())
+            .ok_or(format!("{NAME} is not what the origin has"))
+    }
+}

@@ -1,0 +1,47 @@
+# Mirrors
+
+**The problem.** A new user mirrored 340 MiB with rclone, `publish` and a timer. That took a whole copy on one disk, and the timer had no failover.
+A role that did it took 80 lines and 40 s for 30 MiB, and failed at 60 MiB, since each byte passed through its journal.
+
+The options that lost were reasoned about, and not built, but for the flat listing of S3.
+
+## Where the bytes go
+
+The role has only a schedule, a cursor and the hash of the tree so far. Its owner runs a *slice* as an outside effect: for five seconds it walks the origin's listing beside that tree,
+streams what differs into chunks, and [lays](changing-some-files.md) the changes over the tree. The role stores the new hash and cursor. Another owner repeats only that slice.
+A deposed owner's slice stores chunks that nothing names, and the commit is the role's own message, so the resource needs no fence.
+
+A slice runs on a thread of its own. On the peer's loop, TLS and hashing would delay heartbeats.
+
+## Where validators live
+
+| Option | Verdict |
+|---|---|
+| In the role | Three holders keep 150 bytes a file in memory, and a role ends at 1 GiB |
+| In a second tree | It needs a pin of its own, and must agree with a dataset that others may change |
+| **In each file's time** | The seconds are `Last-Modified`, and the fraction is 30 bits of a hash of the tag. The dataset is its own index, also after the mirror is removed and added again |
+
+A change goes unseen if size and second are equal and the tags' hashes collide, which is one in a billion. A file that the origin only touches makes a version.
+nginx makes its tag from the size and the second. So a file that was changed within a second of the answer gets no fraction, and the next pass, 2 s later, fetches it again.
+
+## A version is a tree that the origin had
+
+Passes repeat until one changes nothing. That also catches a file that was overwritten while it was read, with no request of its own. An origin that never rests gets no version, so `--allow-drift` takes one pass and checks each file after its reading.
+A file that comes and goes between two looks is missed. No client can see it.
+
+An error never deletes, but a page with no links looks like an empty folder. Hence `--max-shrink`.
+
+## S3's order is not trusted
+
+The first version listed a prefix flat and in pages, as S3 promises keys in the order of their bytes. SeaweedFS gave `d/large` before `d.txt`, and the check of order stopped the run.
+Without that check a late key would have read as a deletion. Now each folder is listed whole and sorted, as for HTTP, and the owner keeps the open folders between slices.
+The price is a request for each folder, one after another, and a limit of a million names in one.
+
+## The client
+
+`object_store` has its own retries, which hide `Retry-After`, and lists HTTP only by WebDAV. So `reqwest` makes all requests, and `rusty-s3` only signs and parses. The rules on addresses, connections and pauses are then written once.
+Names are checked in the resolver, whose answers are those that are dialled. No peer uses its host's own AWS keys, since a volunteer has not lent those to the admin.
+
+## In the simulator
+
+A simulated resource can't wait, so one user runs the real slices for the real role. The origin changes two files at a time, fails, and is caught in mid-write. Every version must be one of its trees.
