@@ -5,7 +5,7 @@
 //! catalog's newest pin.
 
 use super::basis::check_age;
-use super::counting::{Used, most_after};
+use super::counting::{Used, most_added, most_after};
 use super::freeing::audit;
 use super::records::{AUTHORS, DATASETS, PROVEN};
 use super::wholeness::{hint, note_whole};
@@ -13,6 +13,7 @@ use super::{
     Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, versions,
 };
 use crate::audit::{Count, Fault, Scope};
+use crate::distinct::MOST_BYTES;
 use crate::error::{MOVED, NOT_WHOLE};
 use crate::shortcut::Witnessed;
 use alloc::{format, vec::Vec};
@@ -199,9 +200,13 @@ impl Catalog {
         }
         let proof = proof_of(cx, &commit.draft, commit.root.hash)?;
         let (scope, count) = &proof.ok_or(reject(UNPROVEN))?;
-        let added = commit.added.min(count.added);
+        let added = most_added(cx, commit, scope, count)?;
         let most = most_after(cx, scope, count, commit.root)?;
         let version = self.end_draft(cx, Commit { added, ..commit.clone() }, None)?;
+        if commit.edited.is_some() && commit.added > added {
+            // The pages of its puts, and of its tries over other parents.
+            self.note_dead(cx, (commit.added - added).min(MOST_BYTES));
+        }
         note_whole(cx, &scope.name, version.number, Some(commit.draft.pin), count)?;
         let quota = DATASETS.get(cx, &scope.name)?.map_or(0, |it| it.quota);
         match self.take_commits_count(cx, scope, count, version.number, most)? {

@@ -3,7 +3,7 @@
 //! A commit or a retirement only guesses, and an audit then counts. No quota rests on a guess.
 
 use super::records::{DATASETS, Record, UNCOUNTED, VERSIONS};
-use super::{Catalog, Version};
+use super::{Catalog, Commit, Version};
 use crate::Node;
 use crate::audit::{CORRECTIONS, Count, Scope};
 use alloc::{format, string::String, vec::Vec};
@@ -34,6 +34,23 @@ pub(super) fn most_after(
         None => count.used,
     };
     Ok(DATASETS.get(cx, &scope.name)?.and_then(|it| it.most).map(|it| it.saturating_add(more)))
+}
+
+/// The most that a commit's tree adds. A figure holds only while what it was counted against is kept.
+pub(super) fn most_added(
+    cx: &Context,
+    commit: &Commit,
+    scope: &Scope,
+    count: &Count,
+) -> Result<u64> {
+    let is_kept = |number| VERSIONS.contains(cx, &(scope.name.clone(), number));
+    let by_publisher =
+        commit.draft.base.is_none_or(|it| is_kept(it.number)).then_some(commit.added);
+    let versions = DATASETS.get(cx, &scope.name)?.map_or(0, |it| it.versions);
+    let holds = count.witnessed.and_then(|it| it.beside).is_none_or(is_kept)
+        && (count.versions == 0 || versions == count.versions + outside(cx, scope)?.len() as u64);
+    let figures = by_publisher.into_iter().chain(holds.then_some(count.added));
+    Ok(figures.min().unwrap_or(commit.root.totals.stored))
 }
 
 /// What a count says of the versions that are kept now.
@@ -132,6 +149,7 @@ impl Catalog {
         }
         if holds && others.is_empty() {
             (record.most, record.drift) = (Some(count.used), (0, 0));
+            record.spilt *= u64::from(count.corrections.len() == CORRECTIONS);
         } else if new.is_none() && UNCOUNTED.remove(cx, name) {
             // Otherwise a dataset that changes faster than it is counted would be counted for ever.
             record.drift = (0, 0);

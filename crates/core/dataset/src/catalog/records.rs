@@ -73,7 +73,7 @@ pub struct Dataset {
     pub is_public: bool,
     /// How many versions it keeps.
     pub versions: u64,
-    /// The sum of what they have [added](Version::added).
+    /// The sum of what they have [added](Version::added). After a change it may be more, until they are counted.
     pub used: u64,
     /// The most that it may use, or 0 for no limit.
     pub quota: u64,
@@ -232,6 +232,9 @@ pub(super) struct Record {
     /// How many changes there have been since it was last counted, and about how many bytes in them.
     #[serde(default)]
     pub drift: (u64, u64),
+    /// What retired versions had added, and later ones than their next may still have.
+    #[serde(default)]
+    pub spilt: u64,
 }
 
 impl Record {
@@ -249,6 +252,7 @@ impl Record {
 
     pub fn at(&self, name: String, version: Version) -> Dataset {
         let Record { is_public, versions, used, quota, .. } = *self;
+        let used = used.saturating_add(self.spilt);
         Dataset { name, is_public, versions, used, quota, version }
     }
 }

@@ -189,6 +189,9 @@ impl Catalog {
             let inherited = version.added.min(root.totals.stored.saturating_sub(own));
             dead = (version.added - inherited).max(own.min(version.added));
             next.version.added += inherited;
+            if first_after(cx, name, number)?.is_some() {
+                record.spilt = record.spilt.saturating_add(version.added - inherited);
+            }
             self.recount(record, 0, inherited);
             VERSIONS.insert(cx, &(name.into(), number), &next);
         } else if let Some(mut former) = latest(cx, name)? {
@@ -198,7 +201,7 @@ impl Catalog {
         }
         if record.versions == 0 {
             // Whoever uses the name next has not asked for that.
-            record.is_public = false;
+            (record.is_public, record.spilt) = (false, 0);
         }
         self.note_dead(cx, dead);
         self.doubt_count(cx, name, record, dead);

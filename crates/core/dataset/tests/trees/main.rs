@@ -2,6 +2,7 @@
 
 mod absence;
 mod catalog;
+mod counts;
 mod dates;
 mod edits;
 mod keys;
