@@ -1,8 +1,9 @@
 //! A disk's queue. Requests go to the disk at once, and background work takes turns in what is spare.
 //!
 //! A disk can't be made to drop what it has begun, so a request may wait for one turn. While there
-//! are requests, a turn is therefore sized to take about as long as a request does, and an operation
-//! that is too large for one goes in slices.
+//! are requests, a turn is therefore sized to take about as long as two seeks, and an operation
+//! that is too large for one goes in slices. A slow disk's turns follow each other closely, since
+//! one that goes on from the last needs no seek.
 
 use alloc::{collections::VecDeque, vec::Vec};
 use core::ops::Range;
@@ -33,6 +34,10 @@ const JOINABLE: usize = 8;
 /// How long a turn may take at least, with and without requests.
 const BUSY_TURN: Duration = Duration::from_micros(300);
 const QUIET_TURN: Duration = Duration::from_millis(100);
+
+/// The longest rest of an idle disk. A fast one rests for as long as its turns take, which leaves the
+/// processor and the line to requests too.
+const IDLE_REST: Duration = Duration::from_millis(1);
 
 /// On a disk that requests never leave, spare work has one turn for so many turns' time.
 const PATIENCE: u32 = 8;
@@ -180,7 +185,7 @@ impl DiskQueue {
 
     fn turn_time(&self, now: Time) -> Duration {
         match now < self.busy_until {
-            true => BUSY_TURN.max(self.delay * if self.requests_seek_twice { 9 } else { 5 } / 4),
+            true => BUSY_TURN.max(self.delay * if self.requests_seek_twice { 9 } else { 7 } / 4),
             false => QUIET_TURN.max(self.delay * 4),
         }
     }
@@ -215,10 +220,11 @@ impl DiskQueue {
         if self.in_turn > 0 {
             return Time::NEVER;
         }
-        // The rest leaves the processor and the line to requests too.
-        let is_idle = self.running.is_empty() && !self.is_shared;
-        let turns = if is_idle || self.has(Need::Soon) { 1 } else { PATIENCE };
-        (self.ended + LONGEST_WAIT.min(self.took * turns)).min(self.busy_until.max(self.ended))
+        let rest = match self.running.is_empty() && !self.is_shared {
+            true => self.took.min(IDLE_REST),
+            false => self.took * if self.has(Need::Soon) { 1 } else { PATIENCE },
+        };
+        (self.ended + LONGEST_WAIT.min(rest)).min(self.busy_until.max(self.ended))
     }
 
     /// Writes and all else take turns.

@@ -40,11 +40,11 @@ pub(crate) struct Piece {
     firsts: Vec<u64>,
 }
 
-/// The words and bits of `name` in a filter of so many words.
-fn bits(name: &Hash, words: usize) -> impl Iterator<Item = (usize, u64)> {
+/// The first word of the line of `name` in a filter of so many words, and its bit in each.
+fn bits(name: &Hash, words: usize) -> (usize, [u64; LINE]) {
     let line = ((u128::from(word(name, 3)) * (words / LINE) as u128) >> 64) as usize;
     let draws = word(name, 2);
-    (0..LINE).map(move |at| (line * LINE + at, 1 << (draws >> (6 * at) & 63)))
+    (line * LINE, core::array::from_fn(|at| 1 << (draws >> (6 * at) & 63)))
 }
 
 impl Piece {
@@ -81,10 +81,12 @@ impl Piece {
         !self.firsts.is_empty()
     }
 
+    #[inline]
     pub fn may_have(&self, name: &Hash) -> bool {
-        !self.has_guide()
-            || bits(name, self.filter_words())
-                .all(|(at, bit)| self.filter[at / PAGE][at % PAGE] & bit != 0)
+        let (at, bits) = bits(name, self.filter_words());
+        let Some(page) = self.filter.get(at / PAGE) else { return true };
+        let line = page[at % PAGE..][..LINE].iter().zip(bits);
+        line.fold(0, |lacking, (word, bit)| lacking | bit & !word) == 0
     }
 
     /// Whether its blocks begin with different words, as they do unless names are made up.
@@ -190,7 +192,8 @@ impl Draft {
             let offset = self.bytes.len();
             for entry in block {
                 entry.encode(&mut self.bytes);
-                bits(&entry.name, words).for_each(|(at, bit)| guide[at] |= bit);
+                let (at, bits) = bits(&entry.name, words);
+                guide[at..][..LINE].iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
             }
             let sum = checksum(&self.bytes[offset..], self.salt, offset);
             self.bytes.extend(sum);

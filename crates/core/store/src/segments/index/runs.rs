@@ -79,6 +79,9 @@ impl Runs {
     /// The pieces that may have `name`, newest first.
     pub fn pieces_for(&self, name: &Hash) -> impl Iterator<Item = &Piece> {
         let shard = self.shards.range(..=word(name, 0)).next_back();
+        // Each filter misses the processor's cache. With no branch between them, the misses overlap.
+        let shard =
+            shard.filter(|it| it.1.pieces.iter().filter(|it| it.may_have(name)).count() > 0);
         shard.into_iter().flat_map(|it| it.1.pieces.iter().rev()).filter(|it| it.may_have(name))
     }
 
