@@ -128,8 +128,9 @@ fn space(
     told: Option<Space>,
     first_slots: Option<u64>,
 ) -> Option<Space> {
-    let (chunks, roles) = (store.chunks.stats(), store.replicas.journal().bytes());
-    let held = chunks.bytes + roles;
+    // The roles' reserve counts on both sides, or the capacity would double as their slots left.
+    let (chunks, (needed_by_roles, roles)) = (store.chunks.stats(), store.space_of_roles());
+    let held = chunks.bytes + needed_by_roles;
     // The cache gives its space up as data needs it.
     let capacity = (chunks.disk_bytes + roles + store.cache_bytes())
         .saturating_add(store.disk_health().room())

@@ -118,8 +118,18 @@ impl Budget {
     /// What chunks must leave free.
     pub fn reserve(&self) -> u64 {
         let base = self.base() + self.segment.saturating_sub(self.base() / 2);
-        let usual = base + self.views + self.repinning + self.checkpoint / 4 + self.kept();
+        let usual = base + self.views + self.repinning + self.reserved_for_roles();
         if self.is_exceeded { usual.max(self.free) } else { usual }
+    }
+
+    /// The part of that which comes and goes with the roles.
+    pub fn reserved_for_roles(&self) -> u64 {
+        self.checkpoint / 4 + self.kept()
+    }
+
+    /// What the roles take of the disk, with that part, once their journal has no garbage.
+    pub fn taken_by_roles(&self) -> u64 {
+        2 * self.checkpoint + self.checkpoint / 4
     }
 
     /// A disk counts as full once the largest chunk might not fit.

@@ -57,6 +57,13 @@ impl LocalStore {
             && !self.chunks.store().is_removing()
     }
 
+    /// What the roles need of the disk, and what they have of it now, garbage included. Both count
+    /// the room that is kept for their next checkpoint.
+    pub fn space_of_roles(&self) -> (u64, u64) {
+        let budget = &self.gauge.budget;
+        (budget.taken_by_roles(), self.replicas.journal.bytes() + budget.reserved_for_roles())
+    }
+
     /// Whether chunks have come up to the reserve, or their index to its budget.
     pub fn is_short_of_space(&self) -> bool {
         self.gauge.is_short || self.gauge.lacks_memory

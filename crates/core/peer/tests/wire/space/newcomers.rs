@@ -24,8 +24,7 @@ fn filled_by_roles(seed: u64) -> Fabric {
 }
 
 #[test]
-#[should_panic(expected = "slots go on moving")]
-fn known_issue_slots_move_for_ever_once_a_peer_joins_a_fabric_that_roles_have_filled() {
+fn slots_come_to_rest_once_a_peer_joins_a_fabric_that_roles_have_filled() {
     for seed in 1..=3 {
         let mut fabric = filled_by_roles(seed);
         fabric.disks[FOUNDERS.end].size = SIZE;
