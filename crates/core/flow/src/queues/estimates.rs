@@ -27,10 +27,9 @@ impl Flow {
         self.accounts(to).any(|it| it.window.is_congested(now))
     }
 
-    /// When a part last arrived at `to`, if the way there is full.
+    /// When a part last arrived anywhere, if the way to `to` is full.
     pub fn moved_while_full(&self, now: Time, to: Destination) -> Option<Time> {
-        let path = self.paths.get(&to)?;
-        (to.line() == FAR && self.is_congested(now, to)).then_some(path.arrived)
+        (to.line() == FAR && self.is_congested(now, to)).then_some(self.line_moved)
     }
 
     /// Whether half of the window of `to`, or of its line, is in use. Overdue parts count for the

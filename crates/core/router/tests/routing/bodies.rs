@@ -598,3 +598,50 @@ fn known_issue_reads_that_shared_a_thin_line_fail_early_when_it_dies() {
     let lasted = [2, 4, 6, 8, 12, 20, 30].map(outlast_a_line);
     assert!(lasted.iter().all(|&it| it >= 8), "a read was given up early: {lasted:?}");
 }
+
+/// Keeps a thin line full of writes, while the holders of one more hear nothing for `starved_for`
+/// seconds. Gives the second in which that one ends, and whether it was stored.
+fn write_past_starved_links(starved_for: u64) -> (u64, bool) {
+    let mut caller = Caller::warm(12, 12, 64);
+    let (view, began) = (caller.view.clone(), caller.now);
+    let body = |number: u32| Bytes::from(number.to_le_bytes().repeat(64 << 10));
+    let holders = |body: &Bytes| view.slot(Hash::of(body).slot(64)).holders;
+    let (own, starved) = (Hash::of(&body(0)), holders(&body(0)));
+    let mut others =
+        (1..).map(body).filter(|it| holders(it).iter().all(|it| !starved.contains(it)));
+    for bytes in [body(0)].into_iter().chain(others.by_ref().take(4)) {
+        caller.submit(Operation::Put { bytes, fence: None });
+    }
+    let (mut line, mut arrived) = (VecDeque::new(), BTreeMap::<_, usize>::new());
+    loop {
+        let second = (caller.now - began).as_secs();
+        match caller.outcome() {
+            Some(Ok(Done::Stored(hash))) if hash != own => {
+                caller.submit(Operation::Put { bytes: others.next().unwrap(), fence: None })
+            }
+            Some(outcome) => return (second, outcome.is_ok()),
+            None => assert!(second < 600, "the write never ends"),
+        }
+        let gets_through = |it: &Sent| second >= starved_for || !starved.contains(&it.to);
+        line.extend(caller.drain().into_iter().filter(gets_through));
+        let next = line.pop_front();
+        caller.wait(next.as_ref().map_or(10, |it| 1 + it.body.len() / BYTES_PER_MS) as u64);
+        let Some(sent) = next else { continue };
+        let RequestKind::Put { hash, .. } = sent.request.kind else { continue };
+        *arrived.entry(hash).or_default() += sent.body.len();
+        let is_whole = arrived[&hash] >= 256 << 10;
+        if let Portion::Write(part) = sent.request.portion {
+            caller.answer(&sent, Response::Received { offset: part.offset });
+            is_whole.then(|| caller.answer(&sent, Response::Spread));
+        } else {
+            let lack = Response::Refused(Refusal::NeedBody);
+            caller.answer(&sent, if is_whole { Response::Stored } else { lack });
+        }
+    }
+}
+
+#[test]
+fn a_write_outlasts_links_that_a_full_line_starves_but_not_for_ever() {
+    assert!(matches!(write_past_starved_links(40), (40.., true)));
+    assert!(matches!(write_past_starved_links(1000), (..=75, false)));
+}

@@ -12,9 +12,9 @@ const STORING: Duration = Duration::from_secs(5);
 /// A holder on a line like the writer's takes twice as long to spread a chunk as to get it. It is
 /// given twice that.
 const WAITS_PER_COPY: u32 = 4;
-/// A full line drops parts, and each loss takes seconds to notice. So many tries at one holder cost
-/// a write none of its budget, while that line delivers others.
-const TRIES_ON_FULL_LINE: u8 = 4;
+/// A full line starves some of its links, and each loss takes seconds to notice. So long a silence
+/// of one holder costs a write none of its budget, while that line delivers other chunks.
+const SILENCE_ON_FULL_LINE: Duration = Duration::from_secs(60);
 /// A part that waits for a thin uplink is taken to be in a moving queue for this long.
 const THIN_QUEUE: Duration = Duration::from_secs(3);
 /// An operation that waits for room looks this often whether the queue is moving.
@@ -168,12 +168,12 @@ impl Run<'_, '_> {
         false
     }
 
-    /// If a full line holds or has dropped a part of the upload to `peer`, when that line last moved.
+    /// If a full line may hold or have dropped what a write awaits of `peer`, when that line last moved.
     fn crowded_out(&self, peer: PeerId) -> Option<Time> {
-        let (op, _) = self.progress(peer).filter(|_| self.stores)?;
-        let up = &self.flows.up;
-        (self.contacts.of(peer)?.tries <= TRIES_ON_FULL_LINE && up.is_owed(op.0, peer))
-            .then(|| up.moved_while_full(self.cx.now, self.destination(peer)))?
+        let contact = self.contacts.of(peer).filter(|it| it.heard == Heard::Nothing)?;
+        let is_patient = self.cx.now < contact.silent_since + SILENCE_ON_FULL_LINE;
+        (self.stores && is_patient && self.contacts.attempts < LAST_ATTEMPT)
+            .then(|| self.flows.up.moved_while_full(self.cx.now, self.destination(peer)))?
     }
 
     /// Whether a read may be sent to `peer` now. Small chunks from nearby wait only for a line that
@@ -416,12 +416,14 @@ impl Run<'_, '_> {
             return;
         }
         self.contacts.advance(self.cx.now);
+        self.contacts.end_silence(self.cx.now, peer);
         self.excuse(peer, op, STORING);
     }
 
     /// `peer` has all of request `op`'s chunk, and is sending it to the other holders.
     pub fn on_spreading(&mut self, peer: PeerId, op: OpId) {
         self.contacts.advance(self.cx.now);
+        self.contacts.end_silence(self.cx.now, peer);
         self.postpone(peer, op, self.cx.now + STORING);
     }
 

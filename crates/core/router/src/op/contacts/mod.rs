@@ -53,6 +53,8 @@ struct Contact {
     attempt: u8,
     tries: u8,
     sent: Time,
+    /// When it last had a word on a chunk that is on its way, or else was first asked.
+    silent_since: Time,
     /// Whether its next answer would measure the round trip.
     is_timed: bool,
     overdue: Time,
@@ -132,6 +134,10 @@ impl Contacts {
         if self.is_advancing() {
             self.moved = now;
         }
+    }
+
+    fn end_silence(&mut self, now: Time, peer: PeerId) {
+        self.of_mut(peer).into_iter().for_each(|contact| contact.silent_since = now);
     }
 
     /// Whether its body has begun to move, and does not keep beginning again.
