@@ -12,4 +12,14 @@
 
 The audit allows repair to go on while 13 bodies a minute arrive, but it counted only the last column. It now also accepts that one peer wants so many fewer bodies than before, as the check of recovery does. The rate is the same.
 
-**Still open:** the two ways fall into step, and each body then crosses the line twice. Ending a fetch when its body arrives would not do, by reading: the next fetch is again the writer's next chunk. They need different orders.
+## The two ways fell into step
+
+Each body then crossed the line twice. Two mends were tried on seeds 1, 2, 3 and 8, where the line needs 524 s:
+
+| | Seconds until the run ends |
+|---|---|
+| Before | 795; 847; 879; 812 |
+| A writer leaves a last copy to repair if it has not begun within 3 s | 1,007; 925; 1,045; 960 |
+| Repair stands still for a second after a writer has brought a body that it searched for (kept) | 756; 794; 782; 782 |
+
+The first halves the bodies that cross twice, from 9% to 4%, but repair leaves a third of the line idle, and a writer does not. With the second, repair waits for as long as the writer works through the same backlog, and no longer than its own window lasts. Up to a tenth of the bodies still cross twice, since a writer does not know what repair has fetched.

@@ -56,6 +56,7 @@ pub(crate) struct Browser {
     /// How many names a pass over the index is to serve, if one is needed.
     foresight: Option<u64>,
     is_skipping: bool,
+    has_learned: bool,
 }
 
 /// This asks for no read, since a seek in the index costs what the order saves.
@@ -65,11 +66,8 @@ fn is_wanted(shared: &Shared, name: &Hash) -> bool {
 
 impl Browser {
     /// The lists so far may have had names that were not yet wanted.
-    pub fn on_learned(&mut self, shared: &Shared) {
-        if !self.shelves.is_empty() && shared.store.wanted_count() > 2 * self.wanted {
-            self.shelves.clear();
-        }
-        self.rests_until = Time(0);
+    pub fn on_learned(&mut self) {
+        (self.has_learned, self.rests_until) = (true, Time(0));
     }
 
     /// Begins, if much is wanted from few sources.
@@ -106,6 +104,10 @@ impl Browser {
             Some(at) => cx.now - at < shared.tuning.timeout,
             None => shelf.next.is_some() || !shelf.names.is_empty(),
         });
+        let may_be_outdated = core::mem::take(&mut self.has_learned) && !self.shelves.is_empty();
+        if may_be_outdated && shared.store.wanted_count() > 2 * self.wanted {
+            self.shelves.clear();
+        }
         self.consider(cx.now, shared);
         if self.shelves.is_empty() {
             return shared.store.end_foresight();

@@ -155,10 +155,11 @@ impl Downloads {
         parts
     }
 
-    /// Asks for the parts that there is room for, oldest bodies first.
-    pub fn ask(&mut self, cx: &mut Cx) {
-        let now = cx.now;
-        while let Some(id) = self.flow.poll(now) {
+    /// Asks for the parts that there is room for, oldest bodies first. Each is charged its
+    /// likely size, and `charge` says whether another may follow.
+    pub fn ask(&mut self, cx: &mut Cx, mut charge: impl FnMut(u32) -> bool) {
+        let (now, mut goes_on) = (cx.now, true);
+        while goes_on && let Some(id) = self.flow.poll(now) {
             let name = self.names[&id];
             let download = self.by_name.get_mut(&name).expect("a download has both entries");
             let Source { link, peer, way, listed } = download.source;
@@ -169,6 +170,7 @@ impl Downloads {
             let likely =
                 if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
             self.flow.launch(now, (id, peer, offset), way, Stage::Bulk, likely + PER_BODY as u32);
+            goes_on = charge(likely);
             self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most, listed });
             let (parts, since) = download.owed;
             (download.next, download.owed) =
@@ -182,7 +184,8 @@ impl Downloads {
             if self.flow.take_probe(now, way) {
                 cx.send(to, Lane::Data, &RepairMessage::Ping(now.0));
             }
-            cx.send(to, Lane::Data, &RepairMessage::Fetch(parts));
+            let is_pressing = self.class == Class::Foreground;
+            cx.send(to, Lane::Data, &RepairMessage::Fetch { parts, is_pressing });
         }
     }
 
@@ -296,7 +299,7 @@ mod tests {
         let names: Vec<_> = (0..bodies).map(|number| Hash::of(&[number])).collect();
         for (name, end) in names.iter().zip(first_try.into_iter().cycle()) {
             downloads.begin(cx.now, *name, source());
-            downloads.ask(cx);
+            downloads.ask(cx, |_| true);
             end(&mut downloads, name);
             downloads.end(name);
         }
@@ -304,11 +307,11 @@ mod tests {
         names.iter().for_each(|name| downloads.begin(cx.now, *name, source()));
         let mut trips = 0;
         while !downloads.by_name.is_empty() {
-            downloads.ask(cx);
+            downloads.ask(cx, |_| true);
             (cx.now, trips) = (cx.now + trip(trips), trips + 1);
             for sent in core::mem::take(&mut cx.out.sends) {
                 let parts = match sent.frame.open().unwrap().message() {
-                    Ok(RepairMessage::Fetch(parts)) => parts,
+                    Ok(RepairMessage::Fetch { parts, .. }) => parts,
                     Ok(RepairMessage::Ping(sent)) => {
                         downloads.on_pong(cx.now, source().way, Time(sent));
                         continue;
@@ -382,7 +385,7 @@ mod tests {
             let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
             downloads.end(name);
             downloads.begin(cx.now, *name, source());
-            downloads.ask(cx);
+            downloads.ask(cx, |_| true);
             cx.now = cx.now + ROUND_TRIP / 8;
             let (held, body) = (Duration::ZERO, alloc::vec![0; UNIT_BYTES as usize].into());
             let part = Part { name: *name, offset: 0, total: 4 << 20, held, body };

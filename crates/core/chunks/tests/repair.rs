@@ -455,7 +455,10 @@ fn mangled_messages_never_panic() {
                 digests: vec![RangeDigest { slot, epoch, name_losses: 0, span, summary }],
             },
             RepairMessage::Compared { round, comparisons: vec![comparison; count] },
-            RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7, listed: None }; 3]),
+            RepairMessage::Fetch {
+                parts: vec![Wanted { name, offset: 1, most: 7, listed: None }; 3],
+                is_pressing: false,
+            },
             RepairMessage::Body { name, offset: 1, total: 9, held_us: 5 },
             RepairMessage::Unserved(vec![name]),
             RepairMessage::Rotten(name),
@@ -534,4 +537,23 @@ fn a_pin_is_copied_where_only_it_differs() {
     assert!(net.learn(c, a as u32));
     net.run(10 * SECOND);
     assert!(net.nodes[c].chunks.keeps(&name, PinId(2)));
+}
+
+#[test]
+fn repair_stands_still_while_a_writer_brings_what_it_searches_for() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    net.put(0, 0..200);
+    assert!(net.learn(2, 0));
+    let held = |net: &Net| net.count(2, 0..200, Presence::Held);
+    let (before, mut late) = (held(&net), Vec::from_iter(0..200));
+    late.sort_by_key(|&number| chunk(number).0);
+    late.retain(|&number| net.count(2, number..number + 1, Presence::Wanted) == 1);
+    // The first are asked for already.
+    for &number in &late[40..60] {
+        net.put(2, [number]);
+        net.run(SECOND / 4);
+    }
+    assert!(held(&net) < before + 70, "{} of 200, and {before} before", held(&net));
+    net.run(5 * SECOND);
+    assert_eq!(held(&net), 200);
 }

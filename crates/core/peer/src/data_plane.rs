@@ -18,6 +18,7 @@ use selvedge_owner::{OwnerCx, Owners, Report, Reported, Resource, Work};
 use selvedge_repair::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
 use selvedge_repair::handover::Handover;
 use selvedge_repair::health::{Health, HealthMessage};
+use selvedge_repair::pace::Pace;
 use selvedge_role::Registry;
 use selvedge_serve::deletion::Deletion;
 use selvedge_serve::home::{Home, Reader};
@@ -41,6 +42,7 @@ pub struct DataPlane {
     /// The peer refreshes it before each input.
     pub quorum_check: QuorumCheck,
     handover: Handover,
+    pace: Pace,
     pulls: Pulls,
     exports: Exports,
     slow_reads: SlowReads,
@@ -73,6 +75,7 @@ impl DataPlane {
             upcalls: Upcalls::default(),
             quorum_check: QuorumCheck::default(),
             handover: Handover::default(),
+            pace: Pace::default(),
             pulls: Pulls::new(),
             exports: Exports::default(),
             slow_reads: SlowReads::default(),
@@ -127,6 +130,8 @@ impl DataPlane {
         });
         self.health.backlog.on_epoch(&self.store, &entered, was_away);
         self.enter(cx, &entered, skipped);
+        let pace = self.pace.on_view(cx.now, &self.store, previous.version(), &entered);
+        self.upcalls.member_requests.extend(pace);
         if !skipped && previous.placement_digest() == self.store.view.placement_digest() {
             let (owners, mut ocx) = self.owners();
             owners.on_same_placement(cx, &mut ocx);
@@ -161,6 +166,7 @@ impl DataPlane {
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
+        self.store.chunks.strain_mut().on_request(cx.now);
         let (RequestKind::Get(hash) | RequestKind::Confirm(hash) | RequestKind::Put { hash, .. }) =
             kind
         else {

@@ -91,6 +91,11 @@ impl Dozing {
         doze.deadline.min(doze.owners)
     }
 
+    /// Notes that a frame has `waited` to be read.
+    pub fn on_waited(&mut self, now: Time, waited: Duration) {
+        self.plane.store.chunks.strain_mut().on_frame(now, waited);
+    }
+
     /// What it asks of the rest of the peer, to be taken.
     pub fn upcalls(&mut self) -> &mut Upcalls {
         &mut self.plane.upcalls

@@ -6,4 +6,5 @@ extern crate alloc;
 pub mod anti_entropy;
 pub mod handover;
 pub mod health;
+pub mod pace;
 pub mod restore;

@@ -21,6 +21,11 @@ impl Bandwidth {
         self.0.charge(now, Duration::from_nanos(nanos));
     }
 
+    /// When more work may start.
+    pub fn allows_at(&self) -> Time {
+        self.0.paid_until().before(BURST)
+    }
+
     /// When a whole burst is allowed again.
     pub fn rested_at(&self) -> Time {
         self.0.paid_until()

@@ -188,6 +188,8 @@ pub enum MemberRequest {
     Anchor(Option<SmolStr>),
     /// My folder's data ended here as I started.
     Reach(crate::Reach),
+    /// One view may begin so many moves for me. I say so for as long as this one lasts.
+    Pace { slot: SlotId, placed: ViewVersion, moves: u32 },
 }
 
 /// Why a change makes no view.

@@ -51,6 +51,8 @@ struct Rig {
     net: Net,
     platters: [Platter; 3],
     names: Vec<Hash>,
+    /// The holder whose requests always wait for its processor.
+    strained: Option<usize>,
 }
 
 impl Rig {
@@ -75,7 +77,8 @@ impl Rig {
             net.run(SECOND / 100);
         }
         net.run(10 * SECOND);
-        Rig { net, platters: Default::default(), names: chunks.iter().map(|it| it.0).collect() }
+        let names = chunks.iter().map(|it| it.0).collect();
+        Rig { net, platters: Default::default(), names, strained: None }
     }
 
     /// Runs while `goes_on`, with the first holder serving `rate` random reads a second of a
@@ -91,6 +94,10 @@ impl Rig {
                 chunks.read(&mut bench.cx(), name, net.now.0);
             }
             for (at, node) in net.nodes.iter_mut().enumerate() {
+                if self.strained == Some(at) {
+                    node.chunks.strain_mut().on_request(net.now);
+                    node.chunks.strain_mut().on_frame(net.now, SECOND / 25);
+                }
                 self.platters[at].turn(node);
                 while let Some(notice) = node.chunks.poll() {
                     if let Notice::Read { ticket, bytes } = notice {
@@ -153,16 +160,24 @@ fn names_that_are_learned_late_are_fetched_in_order_too() {
 
 #[test]
 fn reads_go_before_a_refill() {
-    for (sources, rate) in [(1, 20), (1, 60), (2, 60)] {
+    for (sources, rate, least) in [(1, 20, 70), (1, 60, 35), (2, 60, 100)] {
         let mut rig = Rig::new(sources);
         let (quiet, (speed, p99)) = (rig.quiet_p99(rate), rig.refill(64, rate));
-        assert!(p99 <= 2 * quiet && speed >= 4, "{p99:?} against {quiet:?}, at {speed} MB/s");
+        assert!(p99 <= 2 * quiet && speed >= least, "{p99:?} against {quiet:?}, at {speed} MB/s");
     }
 }
 
 #[test]
 fn a_refill_goes_on_from_a_disk_that_reads_hardly_leave() {
     assert!(Rig::new(1).refill(64, 100).1 < SECOND);
+}
+
+#[test]
+fn a_refill_slows_but_ends_while_requests_wait_for_the_processor_at_either_end() {
+    for strained in [0, 2] {
+        let (speed, _) = Rig { strained: Some(strained), ..Rig::new(1) }.refill(64, 0);
+        assert!((1..=4).contains(&speed), "{speed} MB/s");
+    }
 }
 
 #[test]

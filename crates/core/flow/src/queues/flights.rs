@@ -68,7 +68,9 @@ impl Flow {
         stage: Stage,
         bytes: u32,
     ) -> Time {
-        self.ask(now, id, to, stage, bytes, now);
+        // That brings a review of all parts, and repair has hundreds of small ones under way.
+        let review_at = if self.class == Class::Background { Time::NEVER } else { now };
+        self.ask(now, id, to, stage, bytes, review_at);
         self.assure(now, id, bytes, Duration::ZERO)
     }
 

@@ -122,6 +122,8 @@ pub struct Slots {
     /// In order, so that a view's pass over all of a founder's 65,536 slots stays in the cache.
     ids: Vec<SlotId>,
     held: Vec<Slot>,
+    /// The view that they follow.
+    adopted: ViewVersion,
     /// Slots that the peer is no member of, but still has data of.
     leftover: BTreeSet<SlotId>,
     /// While the peer waits to settle: the version that brought it back.
@@ -315,7 +317,19 @@ impl Slots {
             self.behind = self.ids.iter().copied().filter(|_| returned.is_some()).collect();
         }
         self.behind.retain(|id| self.ids.binary_search(id).is_ok());
+        // Most of a mass move's views change no member, and few of a peer's slots.
+        let follows =
+            core::mem::replace(&mut self.adopted, view.version()).0 + 1 == view.version().0;
+        let is_same_roster = follows && view.changed_members().is_some_and(<[_]>::is_empty);
+        let changed = view.changed_slots().filter(|_| is_same_roster && !skipped && !has_changed);
+        let mut changed = changed.map(|it| it.iter().copied().peekable());
         for (&id, slot) in self.ids.iter().zip(&mut self.held) {
+            if let Some(changed) = &mut changed {
+                while changed.next_if(|other| *other < id).is_some() {}
+                if changed.peek() != Some(&id) && slot.config.epoch > ViewVersion(0) {
+                    continue;
+                }
+            }
             let config = view.slot(id);
             let is_new = config.epoch != slot.config.epoch;
             if is_new {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// Listing the trusted slots visits them all, so it is done at most this often.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
+/// While slots move, some become trusted all the time. The next list then waits so long for each.
+const REST_PER_SLOT: Duration = Duration::from_micros(50);
 
 /// What changes with a sync.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +125,9 @@ impl Trust {
         };
         let unsure = trusted.iter().copied().filter(is_unsure).collect();
         self.next = Some((after, trusted, [unsure, unvouched.collect()]));
-        (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
+        let are_moving = slots.iter().any(|(_, slot)| slot.config.next.is_some());
+        let rest = REST_PER_SLOT * if are_moving { slots.count() as u32 } else { 0 };
+        (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL.max(rest));
     }
 
     pub(super) fn settle(&mut self, durable: Lsn) {

@@ -151,6 +151,8 @@ impl Planner {
         } else if let MemberRequest::HasLogs { slot, .. } = member_request {
             self.moves.on_logs(now, view, slot, from);
             self.due = self.due.min(now + self.tuning.round_min);
+        } else if let MemberRequest::Pace { moves, .. } = member_request {
+            self.moves.on_pace(from, moves);
         } else if let MemberRequest::CaughtUp { .. } = member_request {
             if self.roster.on_caught_up(from) {
                 self.due = self.due.min(now);
@@ -192,7 +194,9 @@ impl Planner {
         let Tuning { round_min, round_max, .. } = self.tuning;
         let delay = self.took[0].min(self.took[1]).saturating_sub(round_min);
         let peers = view.roster_len().min(4000) as u32;
-        (round_max * peers / 4000).max(round_min).max((delay * REST_PER_DELAY).min(LONGEST_REST))
+        // A view costs much the same with a few moves as with none.
+        let least = round_min * if self.moves.is_paced { 2 } else { 1 };
+        (round_max * peers / 4000).max(least).max((delay * REST_PER_DELAY).min(LONGEST_REST))
     }
 }
 

@@ -34,6 +34,10 @@ pub(super) struct Moves {
     /// How many moves a peer may take part in. The planner does not know the sizes of slots, so
     /// this grows while moves end within a round and shrinks while they don't.
     window: u32,
+    /// How many moves one view may begin for each peer that has set a limit.
+    paces: BTreeMap<PeerId, u32>,
+    /// Whether one of those held any move back in the last round.
+    pub is_paced: bool,
     /// Whether the window held any move back in the last round.
     limited: bool,
     /// How often moves have run out of time since the slots were last balanced. That doubles the
@@ -107,6 +111,8 @@ impl Moves {
             running: BTreeMap::new(),
             yielded: BTreeMap::new(),
             window: tuning.moves_per_peer.max(1),
+            paces: BTreeMap::new(),
+            is_paced: false,
             limited: false,
             timeouts: 0,
             rations: Rations::default(),
@@ -140,6 +146,11 @@ impl Moves {
         running.have_logs.push((from, member.admitted));
     }
 
+    /// Notes how many moves one view may begin for `from`. A pace can slow moves, but not stop them.
+    pub fn on_pace(&mut self, from: PeerId, moves: u32) {
+        self.paces.insert(from, moves.max(1));
+    }
+
     fn running(&mut self, now: Time, slot: SlotId, row: &Row) -> &mut Running {
         let fresh = || Running {
             placed: row.placed(),
@@ -158,6 +169,7 @@ impl Moves {
         let view = round.view;
         self.running.retain(|&slot, _| view.row(slot).is_some_and(|row| row.next().is_some()));
         self.yielded.retain(|&slot, _| view.row(slot).is_some_and(|row| !row.yielded().is_empty()));
+        self.is_paced = false;
         let mut load = Load::new(view);
         let mut finished = BTreeMap::new();
         let mut slow = 0;
@@ -335,6 +347,7 @@ impl Moves {
             view.crowding(next) >= view.crowding(holders)
         });
         self.limited = false;
+        let mut paces = self.paces.clone();
         let mut allowance = round.tuning.moves_per_view.max(1);
         for (slot, holders, next, repair) in repairs.into_iter().chain(others) {
             let incoming = next.iter().copied().find(|peer| !holders.contains(peer));
@@ -343,10 +356,17 @@ impl Moves {
             // A missing holder that comes back has the slot on its disk already.
             let newcomer = incoming.filter(|peer| !view.slot(slot).missing.contains(peer));
             // A slot with one holder takes no write until its move has begun.
-            let is_due = holders.len() == 1
-                || load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window);
+            let up = || members.clone().filter(|&peer| view.is_up(peer));
+            if holders.len() > 1 && up().any(|peer| paces.get(&peer) == Some(&0)) {
+                self.is_paced = true;
+                continue;
+            }
+            let is_due = holders.len() == 1 || load.allows(up(), repair, self.window);
             if allowance > 0 && newcomer.is_none_or(|peer| room.has_disk(peer)) && is_due {
-                members.for_each(|peer| load.add(peer, repair));
+                for peer in members {
+                    load.add(peer, repair);
+                    paces.entry(peer).and_modify(|left| *left = left.saturating_sub(1));
+                }
                 incoming.into_iter().for_each(|peer| room.take(peer));
                 round.edits.push(Edit::StartMove { slot, next });
                 allowance -= 1;
@@ -357,6 +377,7 @@ impl Moves {
         if balanced {
             (self.balanced, self.target, self.timeouts) = (true, None, 0);
             self.window = round.tuning.moves_per_peer.max(1);
+            self.paces.clear();
         }
     }
 }
