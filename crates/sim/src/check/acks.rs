@@ -21,7 +21,8 @@ enum Question {
     /// With whether it is fenced.
     /// A fenced write has its pin.
     Put(Hash, Bytes, Option<PinId>),
-    Witness(RoleId),
+    /// With what the peer had said of its seal by then. The answer may wait for a link.
+    Witness(RoleId, (ViewVersion, Generation)),
     Progress(RoleId),
     RoleMessage(RoleMessage),
     /// When it first arrived.
@@ -143,7 +144,10 @@ impl Acks {
                 }
                 RequestKind::Progress { role, .. } => Question::Progress(role),
                 RequestKind::QueryReplica { invocation, .. } => Question::Progress(invocation.role),
-                RequestKind::Witness(role) => Question::Witness(role),
+                RequestKind::Witness(role) => {
+                    let sealed = self.replicas.get(&role).map(|it| it.sealed).unwrap_or_default();
+                    Question::Witness(role, sealed)
+                }
                 RequestKind::Call { invocation, id: CallId::Message { from, .. }, .. } => {
                     Question::RoleMessage(self.role_messages.arrived(invocation.role, from))
                 }
@@ -244,16 +248,14 @@ impl Acks {
                         return unsynced(format!("record {} of {role}", pos.index));
                     }
                 }
-                (Some(Question::Witness(role)), Response::Sealed(seal)) => {
-                    // Within an epoch the slot stays where it is, so nothing excuses forgetting.
-                    let (then, before) =
-                        self.replicas.get(&role).map(|it| it.sealed).unwrap_or_default();
-                    if then == epoch && seal < before {
-                        let detail = format!(
-                            "it told a reader that it has sealed generation {seal} of {role}, after it had sealed {before}"
-                        );
-                        return Err((Promise::Fencing, detail));
-                    }
+                // Within an epoch the slot stays where it is, so nothing excuses forgetting.
+                (Some(Question::Witness(role, (then, before))), Response::Sealed(seal))
+                    if then == epoch && seal < before =>
+                {
+                    let detail = format!(
+                        "it told a reader that it has sealed generation {seal} of {role}, after it had sealed {before}"
+                    );
+                    return Err((Promise::Fencing, detail));
                 }
                 _ => {}
             }
