@@ -48,7 +48,7 @@ Once a twelfth of the fabric is listed, reports are made only every 15 s. Neithe
 - The goal of a storm p99 under 200 ms is missed. A returning site's own HTTP requests are slow for 5 to 8 s, and 100 peers take their roles back in one view, each with a short gap.
 - A hot role stays on a slow host, which only loses its reads.
 - Callers of a late role still retry, hedge and poll its replicas, and no role starts while round trips take seconds.
-- A slow host keeps its trunks, its copies and its own HTTP clients. A queue before the kernel's stamps, as in a tunnel, does not count as a shortage.
+- A slow host keeps its copies and its own HTTP clients, and [now](shedding-sooner.md) sheds its trunks and roles. A queue before the kernel's stamps, as in a tunnel, does not count as a shortage.
 
 ## The stored format
 

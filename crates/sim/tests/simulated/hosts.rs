@@ -93,7 +93,18 @@ fn threads_change_nothing_when_a_split_site_shares_hosts() {
 #[test]
 fn a_role_whose_packets_would_drown_its_hosts_is_served_in_fewer() {
     let scenario = Scenario::parse(include_str!("../../../../scenarios/hot-owner.toml")).unwrap();
-    assert_eq!(run(&scenario, 1).report.views, 0);
+    let report = run(&scenario, 1).report;
+    assert_eq!((report.running_marked_down, report.generation_changes), (0, 0));
+}
+
+#[test]
+fn a_thousand_callers_are_served_on_busy_hosts_from_cold_and_through_the_owners_death() {
+    let text = include_str!("../../../../scenarios/hot-busy-hosts.toml");
+    let run = run(&Scenario::parse(text).unwrap(), 2);
+    assert!(run.report.generation_changes > 0, "the fault has missed the owner");
+    // One by one, the calls would cost the owner over 8,000 packets a second.
+    let most = run.by_host.iter().map(|host| host.packets).max();
+    assert!(most < Some(1800), "{most:?}");
 }
 
 #[test]
