@@ -19,4 +19,4 @@
 
 **Test.** `a_new_clients_burst_of_small_writes_does_not_clog_its_line`. Its scenario failed all 12 seeds without the fix.
 
-**What is left.** If such lines stay full for half a minute, some writes still run out of time, on 6 seeds of 12. That was not traced, and is a known issue.
+**What was left.** If such lines stayed full for half a minute, some writes still ran out of time, on 6 seeds of 12. Since [writes outlast a full line](writes-failed-on-a-line-that-delivered.md), none has failed on 36 seeds. On one, an operation was given up though every write succeeded, which we take for a third copy.

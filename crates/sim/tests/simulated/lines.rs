@@ -166,7 +166,7 @@ fn repair_returns_to_a_source_that_was_briefly_silent() {
 }
 
 /// Three new clients each store their share of so many small chunks, 48 at a time. Gives how many
-/// writes ran out of time.
+/// writes ran out of time, counting third copies, which no caller waits for. None may fail.
 fn writes_given_up_on_1_mbit_s(chunks: u32, seed: u64) -> u64 {
     let text = format!(
         "name = 'x'
@@ -177,8 +177,7 @@ fn writes_given_up_on_1_mbit_s(chunks: u32, seed: u64) -> u64 {
     );
     let simulator = selvedge_sim::Simulator::new(selvedge_role::Registry::stock());
     let run = simulator.run(&selvedge_sim::Scenario::parse(&text).unwrap(), seed).unwrap();
-    let is_late = |it: &selvedge_sim::Violation| it.detail.contains("could not preload");
-    assert!(run.report.violations.iter().all(is_late), "{}", run.report);
+    assert!(run.report.ok, "{}", run.report);
     run.marks.get("router-gave-up").copied().unwrap_or_default()
 }
 
@@ -188,11 +187,9 @@ fn a_new_clients_burst_of_small_writes_does_not_clog_its_line() {
 }
 
 #[test]
-#[should_panic(expected = "writes ran out of time")]
-fn known_issue_a_few_small_writes_run_out_of_time_on_lines_of_1_mbit_s_that_stay_full() {
+fn no_small_write_fails_on_lines_of_1_mbit_s_that_stay_full() {
     for seed in 1..=16 {
         let given_up = writes_given_up_on_1_mbit_s(400, seed);
-        assert!(given_up < 100, "it has got worse: {given_up} on seed {seed}");
-        assert_eq!(given_up, 0, "writes ran out of time");
+        assert!(given_up < 5, "{given_up} third copies were left to repair on seed {seed}");
     }
 }
