@@ -16,3 +16,27 @@ In the window's own model, a caller offers 18,000 requests in 60 s to a fabric w
 | 700 ms | 17,178 | 2,207, all before the trial ends in the ninth second |
 
 This has not been run on rented machines.
+
+## A host that stands still
+
+On a busy machine `954cd35a` had failed 6% and 20% of `lanternway-small.toml`, where the first version failed none. We repeated that on four cores: 40 live peers in eight sites, 1,200 requests a second, and no fault.
+All ran in one cgroup with a period of 1 s, beside idle-priority loops that used up its quota. So everything stood still for a fixed part of each second, whatever the load. These are single runs of 20 or 30 s.
+
+| Running time | Build | Failed | Chunk reads: median; p99, ms |
+|---|---|---|---|
+| 33% | `19a02d8`, which has no window | 0 | 268; 808 |
+| 33% | `8bcc9870`, a release build | 24.5% | 684; failed |
+| 33% | The mend above, in the dev profile | 11.2% | 658; failed |
+| 33% | And standstills left out of the caller's window | 9.9% | 1,988; failed |
+| 33% | And out of the windows of bytes | 6.2% | 906; failed |
+| 40% | The mend above | 8.5% | 749; failed |
+| 40% | All three | **0** | 411; 1,636 |
+
+**So we did refuse what could have been served.** The release build used 0.7 of the 1.3 cores that it had. With a period of 0.6 s and 45% of the time, neither the dev build nor `19a02d8` failed any.
+
+A standstill made the answers in flight late, and diluted the period's rate, so each one shrank the window. It is now left out of both. Leaving it out of the caller's window alone only moved the refusals, since the windows of bytes then shrank and chunks queued for a line that was empty. Parts that were in flight across a standstill now say nothing of their path.
+
+The first version took any long gap between answers for a standstill. But a full window's answers come in bunches too, and a steady distance then went unlearnt. So the caller's own timer must also have been 100 ms late.
+The window's model first showed no collapse at all. It needs a round trip that is a good part of the running time: at 170 ms, 11,183 of 12,000 requests were refused before, and none after.
+
+**Still open.** With a third of the time, 6% are still refused. Our guess is that a window lets the backlog out over several round trips, and the running time holds only two. The dev profile also takes a tenth more CPU than the release build. A flood on such a host is served later than before: the model's slowest request took 3 to 5 s, and not 1 to 2.
