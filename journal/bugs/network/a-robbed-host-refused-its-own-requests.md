@@ -39,4 +39,6 @@ A standstill made the answers in flight late, and diluted the period's rate, so 
 The first version took any long gap between answers for a standstill. But a full window's answers come in bunches too, and a steady distance then went unlearnt. So the caller's own timer must also have been 100 ms late.
 The window's model first showed no collapse at all. It needs a round trip that is a good part of the running time: at 170 ms, 11,183 of 12,000 requests were refused before, and none after.
 
-**Still open.** With a third of the time, 6% are still refused. Our guess is that a window lets the backlog out over several round trips, and the running time holds only two. The dev profile also takes a tenth more CPU than the release build. A flood on such a host is served later than before: the model's slowest request took 3 to 5 s, and not 1 to 2.
+The live runs had a flaw that the model found later. A gap counted only if operations had been in flight at the answer before it, so a caller that began a whole window after that answer still collapsed. Those now count too.
+
+**Still open.** With a third of the time, 6% are still refused. Our guess is that a window lets the backlog out over several round trips, and the running time holds only two. The dev profile also takes a tenth more CPU than the release build. A flood on such a host is served later than before: the model's slowest request took 5 to 8 s, and not 2.

@@ -13,8 +13,8 @@ const MISSED: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Standstill {
-    /// How many operations were in flight after the last answer.
-    awaited: u32,
+    /// How many operations have been in flight since the last answer.
+    pub awaited: u32,
     /// Whether a timer has been late since.
     pub has_overslept: bool,
     ended: Time,
