@@ -4,7 +4,7 @@
 
 **What differs.** An old copy is a part of the folder that took its place. Such an original goes further than that folder did when it started.
 
-**The mend.** A start that nothing vouches for, and that follows a process which a cold start has ended, lists its folder's *reach* in a view: the role journal's last batch, and the end of its segments. It takes up no slot before that. A folder of the ended process that goes further refuses the view, keeps its own and its data, and tells the others. Both sides report a fork.
+**The mend.** A doubted start that follows a process which a cold start has ended, lists its folder's *reach* in a view: the role journal's last batch, and the end of its segments. It takes up no slot before that. A folder of the ended process that goes further refuses the view, keeps its own and its data, and tells the others. Both sides report a fork.
 It costs one more view after a power cut, which all peers share, and about 40 bytes of view for each peer. An orderly restart and a crash with a boot record pay nothing.
 
 | Option | Why not |
@@ -16,6 +16,9 @@ It costs one more view after a power cut, which all peers share, and about 40 by
 | Count seconds in the journal of views | Idle disks would be written, and the last second would stay open |
 
 **A wrong guess.** The first version took the end of the segments once the store was open. In its tests the original joined and the old copy was refused. Each start writes the last batch again in a new segment, so both ended in segment 2, at the size of that batch. Now the end is taken as found, and kept in the folder until a start takes up the slots. Otherwise a clone that had been started twice would look longer than its original.
+
+**A second wrong guess, which an independent check found.** At first blank starts listed their reach too. After a power cut, a peer that started once on an empty folder then shut its true folder out for good, though its slots were only waiting for that. With two such peers, the `declare-lost` that `status` asked for lost 9 of 40 chunks while every disk was intact.
+A blank folder's answers count as silence, so no slot can go on from it unnoticed, and it is now no successor.
 
 **A member keeps eight.** A folder from before all of them is refused too, since it might be such an original. It can be emptied.
 

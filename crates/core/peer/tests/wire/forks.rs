@@ -278,3 +278,40 @@ fn an_original_that_was_never_cloned_loses_nothing_among_clones() {
     assert!(lists.into_iter().all(|it| append(&mut fabric, it) == Some(1)));
     assert!(chunks.into_iter().all(|it| get(&mut fabric, &it) == Ok(Done::Chunk(it))));
 }
+
+/// As when volumes are mounted late. Their slots have only waited, so no other history has begun.
+#[test]
+fn true_folders_join_after_a_power_cut_and_a_start_on_empty_ones() {
+    for late in [1, 2] {
+        let (mut fabric, originals) = cloned_before(|it| {
+            put_all(it);
+            append_to_all(it);
+        });
+        fabric.disks = originals.clone();
+        (0..late).for_each(|node| fabric.disks[node] = Disk::new(0));
+        cut_power(&mut fabric);
+        for (node, original) in originals.into_iter().enumerate().take(late) {
+            assert!(fabric.peers[node].as_ref().unwrap().is_listed(), "the empty one is out");
+            fabric.disks[node] = original;
+        }
+        (0..late).chain([CLIENT]).for_each(|node| fabric.start(node));
+        fabric.wait(60);
+        for peer in fabric.peers[FOUNDERS].iter().flatten() {
+            assert_eq!(peer.status(fabric.now()).other_histories, [""; 0], "{late}");
+        }
+        // They can't show that they are the newest, so health asks for this.
+        for node in 0..late {
+            let order = Order::DeclareLost(format!("p{node}").into());
+            run(&mut fabric, Operation::Order(order)).unwrap();
+        }
+        fabric.wait(40);
+        assert_eq!(
+            Vec::from_iter(LISTS.map(|it| append(&mut fabric, it))),
+            [Some(1); 12],
+            "{late}"
+        );
+        for bytes in chunks() {
+            assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&bytes))), Ok(Done::Chunk(bytes)));
+        }
+    }
+}

@@ -22,7 +22,7 @@ pub struct Reach {
     pub chunks: (u32, u64),
 }
 
-/// A start that nothing vouched for, and that followed `process` across a cold start.
+/// A doubted start that followed `process` across a cold start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Succession {
     process: Incarnation,
@@ -66,7 +66,8 @@ impl Draft<'_> {
     /// Call it for a peer that this change may have admitted, with the last cold start's version.
     pub(super) fn note_succession(&mut self, peer: PeerId, cold_start: ViewVersion) {
         let (version, Ok(member)) = (self.version(), self.member(peer)) else { return };
-        let is_doubtful = member.admitted == version && member.trust_level != TrustLevel::Trusted;
+        // No slot goes on from a blank folder, and some may be waiting for the true one.
+        let is_doubtful = member.admitted == version && member.trust_level == TrustLevel::Doubted;
         let ran_until_then =
             |it: &&Member| it.admitted < cold_start && (it.is_up() || it.since >= cold_start);
         let last = self.base.member(peer).filter(ran_until_then).and_then(|it| it.incarnation);
