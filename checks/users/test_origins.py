@@ -198,11 +198,16 @@ def test_a_mirror_of_nginx_fetches_only_what_has_changed(
         }
         assert read == {"d/e", "empty/inner", "many/7"}
 
+        ask(fabric, "dataset", "takedown", "obs/d.txt", "--for-good")
+        until(lambda: ask(fabric, "mirror", "sync", "obs")["version"] == 3)
+        assert mirrored(fabric).keys() == files_in(root).keys() - {"d.txt"}
+        (root / "d.txt").unlink()
+
         shutil.rmtree(root / "many")
         assert "has shrunk by over 20%" in run(fabric, "mirror", "sync", "obs").stderr
         (listed,) = ask(fabric, "mirror", "list")["mirrors"]
-        assert listed["last_success"]["version"] == 2 and "shrunk" in listed["last_error"]["cause"]
-        assert ask(fabric, "mirror", "sync", "obs", "--allow-shrink")["version"] == 3
+        assert listed["last_success"]["version"] == 3 and "shrunk" in listed["last_error"]["cause"]
+        assert ask(fabric, "mirror", "sync", "obs", "--allow-shrink")["version"] == 4
     assert "refused" in run(fabric, "mirror", "sync", "obs").stderr
     ask(fabric, "mirror", "remove", "obs")
     assert (mirrored(fabric), ask(fabric, "mirror", "list")) == (files_in(root), {"mirrors": []})

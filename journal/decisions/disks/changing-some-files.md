@@ -43,3 +43,8 @@ S3 refuses a tag and names its number, since a tag can be removed and given agai
 `retire` succeeded for a number that a restore had passed by, if an earlier release had made the next version, since that noted no skip.
 Which numbers it skipped is not on any disk. But a skip ends at a multiple of 1,000. So a number that is not kept, and from which that release got past such a multiple in a restored fabric, is refused as passed by or long retired.
 Retirements of such numbers are noted from now on, so that a repeat still succeeds.
+
+## Files that are taken down
+
+A commit refuses to put one, but keeps one that its parent has, which no reader is served. A takedown names bytes and no path, so to find it would take a walk of the whole tree for each commit.
+A mirror passes every file anyway, and leaves it out.

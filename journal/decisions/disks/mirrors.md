@@ -42,6 +42,22 @@ The price is a request for each folder, one after another, and a limit of a mill
 `object_store` has its own retries, which hide `Retry-After`, and lists HTTP only by WebDAV. So `reqwest` makes all requests, and `rusty-s3` only signs and parses. The rules on addresses, connections and pauses are then written once.
 Names are checked in the resolver, whose answers are those that are dialled. No peer uses its host's own AWS keys, since a volunteer has not lent those to the admin.
 
+## Figures
+
+Single runs of a development build, against nginx on loopback, with all files in memory, on four cores of a very busy machine. The rival is `rclone sync` and then `dataset publish`.
+A slice then held up to 16 MiB of paths and small files. That is now 8 MiB, since the first row was near the aim of 200 MB.
+
+| Tree | Way | First | Unchanged | Each peer's most memory, beyond idle |
+|---|---|---|---|---|
+| 100,000 files, 300 MB | Mirror | 19.4 s | 5.9 s | 189, 56 and 61 MiB |
+| | Rival | 31.3 s | 10.6 s | 56 to 62 MiB |
+| | Mirror on five peers, with the owner killed and the origin changed after 6 s | 23.3 s | 5.5 s | 29 to 158 MiB |
+| 20 files, 2 GB | Mirror | 12.3 s | 0.1 s | 269 to 345 MiB |
+| | Rival | 15.9 s | 2.4 s | 246 to 297 MiB |
+| | Mirror on five peers, the same | 20.7 s | 0.2 s | 57 to 262 MiB |
+
+Both runs with a kill gave the origin's last tree. The large tree misses the aim for memory either way, so most of that is what holders take to store 2 GB at this rate. It was not traced.
+
 ## In the simulator
 
 A simulated resource can't wait, so one user runs the real slices for the real role. The origin changes two files at a time, fails, and is caught in mid-write. Every version must be one of its trees.

@@ -21,7 +21,7 @@ use selvedge_types::{Bytes, Duration, PinId};
 
 /// A slice begins no file after this long, or once what it holds in memory has this size.
 const SPAN: Duration = Duration::from_secs(5);
-const HELD_BYTES: usize = 16 << 20;
+const HELD_BYTES: usize = 8 << 20;
 /// About what a path takes in memory, beside its own bytes and those of a small file.
 const PATH_BYTES: usize = 256;
 
@@ -296,7 +296,7 @@ impl Slice {
                         Stage::Ended(ending) => {
                             return Some((Event::Ended(ending), (Stage::Told, chunks)));
                         }
-                        Stage::Due(place) => match self.is_wanted(origin, place).await {
+                        Stage::Due(place) => match self.is_wanted(datasets, origin, place).await {
                             Ok(Ok(path)) => origin.read(&path).await.map(|found| match found {
                                 Some((validator, body)) => Stage::Reading(
                                     path,
@@ -333,8 +333,9 @@ impl Slice {
     }
 
     /// The path to fetch, or else what becomes of the place.
-    async fn is_wanted(
+    async fn is_wanted<S: Fabric>(
         &self,
+        datasets: &Datasets<S>,
         origin: &impl Origin,
         place: Place,
     ) -> Result<Result<Vec<u8>, Ending>, Fault> {
@@ -343,6 +344,11 @@ impl Slice {
             Place::Listed(listed, old) => (listed, old),
         };
         let Some(old) = old.filter(|it| it.modified.nanos > 0) else { return Ok(Ok(path)) };
+        if let Kind::File(file) = &old.kind
+            && datasets.0.is_banned(file.ban()).await?
+        {
+            return Ok(Ok(path));
+        }
         let validator = if validator.is_some() { validator } else { origin.look(&path).await? };
         Ok(if validator.is_some_and(|it| it.is_that_of(&self.source, &old)) {
             Err(Ending::Same)
