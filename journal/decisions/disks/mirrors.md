@@ -61,3 +61,5 @@ Both runs with a kill gave the origin's last tree. The large tree misses the aim
 ## In the simulator
 
 A simulated resource can't wait, so one user runs the real slices for the real role. The origin changes two files at a time, fails, and is caught in mid-write. Every version must be one of its trees.
+
+Seed 482 of the first sweep found a mirror that stood still for an hour. Each fault noted when the origin may be asked again, by a wall clock that was then an hour fast and was later set right. The wait is now never longer than the pause that the origin asked for.

@@ -87,6 +87,9 @@ pub struct Mirror {
     holes: u32,
     /// The origin is not asked before this.
     quiet_ms: u64,
+    /// How long a pause that was. No clock that is set back makes it longer.
+    #[serde(default)]
+    pause_ms: u64,
     faults: u32,
     /// When it last got further.
     moved_ms: u64,
@@ -118,7 +121,7 @@ impl Mirror {
     /// Has the next step taken after `wait`, or once the origin may be asked again.
     fn go_on(&self, cx: &mut Context, wait: Duration) {
         let quiet =
-            Duration::from_millis(self.quiet_ms.saturating_sub(cx.now_ms()).min(PATIENCE_MS));
+            Duration::from_millis(self.quiet_ms.saturating_sub(cx.now_ms()).min(self.pause_ms));
         if self.plan.is_some() {
             cx.set_timer(NEXT, wait.max(quiet), Mirror::at(cx.name()).advance());
         }
@@ -141,7 +144,8 @@ impl Mirror {
         let wait = (FIRST_RETRY_MS << self.faults.min(32)).min(LAST_RETRY_MS).min(self.period());
         self.faults = self.faults.saturating_add(1);
         self.may_shrink &= self.faults < Status::GRAVE;
-        self.quiet_ms = now + fault.retry_after_ms.min(PATIENCE_MS);
+        self.pause_ms = fault.retry_after_ms.min(PATIENCE_MS);
+        self.quiet_ms = now + self.pause_ms;
         self.error = Some((now, format!("{:.2000}", fault.cause)));
         if !self.job.as_ref().is_some_and(Job::has_work) && self.faults > 8
             || now > self.moved_ms + PATIENCE_MS
