@@ -29,6 +29,9 @@ Single runs on two cores of a shared machine. The first row is a release build, 
 | Pace and allowance, with that power loss | 121 | 142 | 185 | 4,257 | 12,456 |
 | The same, with the crash | 119 | 137 | 169 | 196 | 14,026 |
 | And cheaper views | 119 | 125 | 163 | 204 | 18,577 |
+| As it landed, for 130 s, with other programs taking the cores' idle time | 122 | 175 | 214 | 226 | 52,867 |
+
+In the last run no request failed, and the worst second's p99 was 383 ms. No run went on until the last slot had moved.
 
 The power loss keeps the storm's p99 at 4 s, since without a `[network]` it looks like a pause, and role writes wait 5 s for its verdict. That is the detector's time, with or without moves.
 

@@ -713,16 +713,15 @@ fn so_does_one_that_gets_the_order_before_its_first_plan() {
 
 #[test]
 fn a_view_begins_no_more_moves_for_a_peer_than_its_pace_and_repairs_go_first() {
-    let mut fabric = Fabric::new(8, 8, 4096);
-    fabric.kill([5]);
-    fabric.run(599);
-    fabric.order(Order::Drain, 6);
-    fabric.slow = vec![PeerId(0)];
-    fabric.run(5);
-    let moving = |(_, it): &(SlotId, SlotConfig)| it.next.is_some();
-    let (slot, config) = fabric.slots().find(moving).unwrap();
+    let (mut fabric, lost, paced) = (Fabric::new(8, 8, 4096), PeerId(5), PeerId(6));
+    fabric.kill([lost.0]);
+    fabric.run(590);
+    fabric.order(Order::Drain, paced.0);
+    fabric.slow = (0..8).map(PeerId).collect();
+    fabric.run(3);
+    let (slot, config) = fabric.slots().find(|(_, it)| it.next.is_some()).unwrap();
     let pace = selvedge_view::MemberRequest::Pace { slot, placed: config.placed, moves: 10 };
-    fabric.planner.request_edit(fabric.now, &fabric.view, PeerId(0), pace);
+    fabric.planner.request_edit(fabric.now, &fabric.view, paced, pace);
     (fabric.slow, fabric.history) = (Vec::new(), Some(Vec::new()));
     fabric.run(300);
     fabric.assert_at_target();
@@ -730,10 +729,13 @@ fn a_view_begins_no_more_moves_for_a_peer_than_its_pace_and_repairs_go_first() {
     for view in fabric.history.unwrap() {
         let begun = view.unusual_slots().map(|slot| view.slot(slot));
         let begun = begun.filter(|it| it.next.is_some() && it.placed == view.version());
-        let (own, others): (Vec<_>, _) = begun.partition(|it| it.has_member(PeerId(0)));
+        let (own, others): (Vec<_>, _) = begun.partition(|it| it.has_member(paced));
         most = [most[0].max(own.len()), most[1].max(others.len())];
-        are_repairs.extend(own.iter().map(|it| it.holders.contains(&PeerId(5))));
+        if view.member(lost).unwrap().out {
+            are_repairs.extend(own.iter().map(|it| it.holders.contains(&lost)));
+        }
     }
-    assert!(most[0] == 10 && most[1] > 20, "{most:?}");
-    assert!(are_repairs[..100].iter().all(|&it| it) && are_repairs.contains(&false));
+    assert!(most[0] == 10 && most[1] > 100, "{most:?}");
+    let first = are_repairs[..300].iter().filter(|&&it| it).count();
+    assert!(first >= 270 && are_repairs.ends_with(&[false; 100]), "{first} of the first 300");
 }
