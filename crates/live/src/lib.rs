@@ -35,7 +35,7 @@ pub use selvedge_links::{
     runs_at, silence, unanswered_for,
 };
 pub use vacated::mark_vacated;
-pub use watchdog::{carry_over, start_again};
+pub use watchdog::{carry_over, place_of_runaway, start_again};
 
 /// What a launcher of many peers adds to their environment. A peer turns huge pages off by
 /// itself, but by then the stock program's allocator has already taken a few.

@@ -7,6 +7,7 @@ use selvedge_access::Directory;
 use selvedge_dataset::Catalog;
 use selvedge_mirror::{Index, Mirror};
 use selvedge_role::{Registry, Resource, Role};
+use selvedge_rollout::Rollout;
 use selvedge_sim::{Simulator, Workload};
 use selvedge_types::RoleId;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,13 +27,15 @@ pub struct Program {
 }
 
 impl Program {
-    /// The stock program, which has the role kind `list`, and those that keep datasets, mirrors and tokens.
+    /// The stock program, which has the role kind `list`, and those that keep datasets, mirrors,
+    /// tokens and rollouts.
     pub fn new() -> Program {
         let registry = Registry::stock()
             .with_role::<Catalog>()
             .with_role::<Directory>()
             .with_role::<Mirror>()
             .with_role::<Index>()
+            .with_role::<Rollout>()
             .with_guard(catch_panic);
         Program { simulator: Simulator::new(registry.clone()), registry }
     }

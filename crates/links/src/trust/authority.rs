@@ -269,7 +269,7 @@ impl Authority {
     }
 
     /// The parser's error may quote the key.
-    fn key(&self) -> Result<KeyPair> {
+    pub(super) fn key(&self) -> Result<KeyPair> {
         KeyPair::from_pem(&self.key).ok().context("the authority's key is damaged")
     }
 }

@@ -6,6 +6,7 @@ mod file;
 mod keyring;
 pub mod named;
 pub mod proof;
+mod signing;
 pub(crate) mod terms;
 pub(crate) mod tls;
 

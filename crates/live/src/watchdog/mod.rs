@@ -85,7 +85,7 @@ pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
         let mut watchdog = Watchdog {
             meter: Meter::of_this_thread()?,
             limit,
-            peer: settings.credentials.name.clone(),
+            place: place_of_runaway(&settings.credentials.name, &crate::build()),
             cause: String::with_capacity(CAUSE_BYTES),
             copy: String::with_capacity(CAUSE_BYTES),
             input: Vec::with_capacity(NotedInput::MOST_BYTES),
@@ -108,6 +108,11 @@ fn witness(given: &[u8]) {
     if given.len() <= NotedInput::MOST_BYTES {
         input.extend_from_slice(given);
     }
+}
+
+/// How the cause of a report ends.
+pub fn place_of_runaway(peer: &str, build: &str) -> String {
+    format!("on {peer}, in the build {build}")
 }
 
 /// Starts the process again in place, which closes all its handles. The next one logs the `cause`.
@@ -155,7 +160,7 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
 struct Watchdog {
     meter: Meter,
     limit: Duration,
-    peer: SmolStr,
+    place: String,
     /// Room for a report's cause, and for the courier's copy of it.
     cause: String,
     copy: String,
@@ -216,11 +221,11 @@ impl Watchdog {
 
     /// Starts the process again because of the method numbered `run`, unless that has just ended.
     fn convict(&mut self, run: u64, crash: Option<&str>) {
-        let Watchdog { cause, peer, limit, .. } = self;
+        let Watchdog { cause, place, limit, .. } = self;
         cause.clear();
         let _ = match crash {
-            Some(crash) => write!(cause, "it {crash} on {peer}"),
-            None => write!(cause, "it ran for over {limit:?} on {peer}"),
+            Some(crash) => write!(cause, "it {crash} {place}"),
+            None => write!(cause, "it ran for over {limit:?} {place}"),
         };
         self.copy.clone_from(&self.cause);
         let (id, copy) = (selvedge_links::random() | 1, take(&mut self.copy));

@@ -28,6 +28,7 @@ mod report;
 mod restore;
 mod role;
 mod roles;
+mod rollout;
 mod rotate;
 mod run;
 mod scenario_file;
@@ -92,6 +93,7 @@ commands! {
     Vacate => vacate,
     Host => host,
     Peer => peer,
+    Rollout => rollout,
     Put => put,
     Get => get,
     Dataset => dataset,

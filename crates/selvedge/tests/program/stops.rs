@@ -255,7 +255,10 @@ fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
     let [address, http] = [1, 2].map(|n| support::free_address([127, 78, 2, n]));
     shell(home.path(), &format!("selvedge init --dir f --slots 64 --host a,s,{address},2"));
     // The second peer fails, which the host logs.
-    shell(home.path(), "cd f/hosts/a; ln -s /dev/full host.json; echo >credentials/a-1.toml");
+    shell(
+        home.path(),
+        "cd f/hosts/a; echo old >host.json; ln -s /dev/full host.new; echo >credentials/a-1.toml",
+    );
     let line = format!("--site s --advertise {address} --seed {address} --http {http}");
     let mut host = Command::new(SELVEDGE);
     host.current_dir(&home).args(["host", "--dir", "f/hosts/a"]).args(line.split(' '));
@@ -265,9 +268,8 @@ fn a_host_runs_its_peers_though_its_listing_and_its_log_have_no_room() {
     assert!(host.0.try_wait().unwrap().is_none(), "the host has ended");
     eventually("its first peer", || support::get(http, "/healthz", "").is_some_and(|it| it.0));
     // A restart of the second peer may have written it anew.
-    let listing = home.path().join("f/hosts/a/host.json");
-    assert!(!listing.is_symlink());
-    assert!(fs::read_to_string(listing).ok().is_none_or(|it| it.is_empty() || it.contains("a-0")));
+    let listing = fs::read_to_string(home.path().join("f/hosts/a/host.json"));
+    assert!(listing.ok().is_none_or(|it| it.contains("a-0")));
 }
 
 #[test]

@@ -1,16 +1,22 @@
 //! `selvedge host`: runs all the peers of one host.
 
+mod follow;
 mod peers;
+mod programs;
 
 use super::issue::Bundle;
 use crate::Program;
 use crate::cli::{is_name, resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
+use follow::Follower;
+use futures_util::future::OptionFuture;
 use peers::{Peer, Peers};
+use programs::Programs;
 use rustix::process::Signal;
 use selvedge_live::Credentials;
 use selvedge_scenario::Capacity;
 use serde_json::json;
+use std::cell::RefCell;
 use std::ffi::OsString;
 use std::io::Write;
 use std::net::UdpSocket;
@@ -57,6 +63,11 @@ pub struct Args {
     // As for `peer`.
     #[arg(long)]
     private_origins: bool,
+    /// Runs the programs that the fabric's authority signs and ships with `rollout`.
+    // Gains new builds with no work on this host. Off, since it lets the authority run code here.
+    // Turn it on if you trust it so far. See journal/decisions/roles/rollouts.md.
+    #[arg(long)]
+    follow_rollouts: bool,
     /// Has each peer record to NAME.jsonl in this folder, for a run's checkers. The run restarts
     /// the peers that it kills, so this command then does not.
     #[arg(long, value_name = "DIR", help_heading = "Testing")]
@@ -66,12 +77,12 @@ pub struct Args {
     more: Vec<OsString>,
 }
 
-pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
+pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(supervise(&args))
+    runtime.block_on(supervise(&args, program))
 }
 
-async fn supervise(args: &Args) -> Result<ExitCode> {
+async fn supervise(args: &Args, program: &Program) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut read_faults = signal(SignalKind::user_defined1())?;
@@ -81,18 +92,26 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
     let lock = std::fs::File::open(&args.dir)
         .with_context(|| format!("can't open {}", args.dir.display()))?;
     lock.try_lock().with_context(|| format!("{} is in use", args.dir.display()))?;
-    let mut peers = Peers::new(plan(args)?, &args.dir, args.records.is_none())?;
+    let peers = RefCell::new(Peers::new(plan(args)?, &args.dir, args.records.is_none())?);
+    let open = || Programs::open(&args.dir, super::rollout::describe(program));
+    let programs = args.follow_rollouts.then(open).transpose()?;
+    let follower = programs.map(|it| Follower::new(&peers, Bundle(args.dir.clone()), it));
+    let mut following = std::pin::pin!(OptionFuture::from(follower.map(Follower::run)));
+    // What a follower changes is seen to at the next look.
+    let longest_rest = Duration::from_secs(if args.follow_rollouts { 1 } else { 3600 });
     loop {
-        let next = peers.tend().unwrap_or_else(|| Instant::now() + Duration::from_secs(3600));
-        if peers.all.is_empty() {
-            return Ok(if peers.is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        let latest = Instant::now() + longest_rest;
+        let next = peers.borrow_mut().tend().map_or(latest, |it| it.min(latest));
+        if peers.borrow().all.is_empty() {
+            return Ok(if peers.borrow().is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }
         tokio::select! {
-            _ = terminate.recv() => peers.stop(),
-            _ = interrupt.recv() => peers.stop(),
-            _ = read_faults.recv() => peers.signal(Signal::USR1),
+            _ = terminate.recv() => peers.borrow_mut().stop(),
+            _ = interrupt.recv() => peers.borrow_mut().stop(),
+            _ = read_faults.recv() => peers.borrow().signal(Signal::USR1),
             _ = leave.recv() => warn("SIGUSR2 retires one peer, so send it to that peer".into()),
-            _ = reload.recv() => peers.signal(Signal::HUP),
+            _ = reload.recv() => peers.borrow().signal(Signal::HUP),
+            _ = &mut following, if args.follow_rollouts => {}
             _ = child_ended.recv() => {}
             () = tokio::time::sleep_until(next.into()) => {}
         }
@@ -152,6 +171,7 @@ fn plan(args: &Args) -> Result<Vec<Peer>> {
         command.args(["--listen", &named(listen)?, "--advertise", &named(&args.advertise)?]);
         command.args(["--http", &address(http)?, &sharing]);
         command.args(s3.map(address).transpose()?.map(|own| format!("--s3={own}")));
+        command.args(args.follow_rollouts.then_some("--agent"));
         command.args(args.size.map(|size| format!("--size={size}")));
         if let Some(records) = &args.records {
             std::fs::create_dir_all(records)?;

@@ -8,7 +8,7 @@ use selvedge_types::Backoff;
 use serde_json::{Value, json};
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -17,6 +17,11 @@ use std::time::{Duration, Instant};
 const REST: Backoff = Backoff::new(Duration::from_secs(1), 6);
 /// A process that has lived so long is no part of a series of failures.
 const STEADY: Duration = Duration::from_secs(60);
+/// A new program that has not answered by then can't start.
+const START_WITHIN: Duration = Duration::from_secs(120);
+/// A process that is being replaced has its transfers cut off, and is then killed.
+const HURRYING: [(Duration, Signal); 2] =
+    [(Duration::from_secs(300), Signal::TERM), (Duration::from_secs(400), Signal::KILL)];
 /// The exit code for bad options.
 const BAD_OPTIONS: i32 = 2;
 
@@ -32,27 +37,53 @@ pub struct Peer {
     /// How many processes in a row have died young, and whether all that it has had had bad options.
     failures: u32,
     has_never_run: bool,
+    /// The program that has been shipped for it, in place of this one.
+    pub program: Option<PathBuf>,
+    /// Whether a process of its program has answered.
+    pub is_proven: bool,
+    /// When its process was told to make way for another program, and how often it has been hurried.
+    replaced: Option<(Instant, usize)>,
 }
 
 impl Peer {
     pub fn new(name: String, arguments: Vec<OsString>, listing: Value) -> Peer {
-        let at = Instant::now();
-        Peer { name, arguments, listing, child: None, at, failures: 0, has_never_run: true }
+        let (at, program, replaced) = (Instant::now(), None, None);
+        Peer {
+            name,
+            arguments,
+            listing,
+            child: None,
+            at,
+            failures: 0,
+            has_never_run: true,
+            program,
+            is_proven: true,
+            replaced,
+        }
     }
 
     fn signal(&self, signal: Signal) {
         self.child.iter().for_each(|child| _ = kill_process(Pid::from_child(child), signal));
     }
 
+    fn hurry(&mut self) {
+        let Some((since, times)) = self.replaced else { return };
+        if let Some((_, signal)) = HURRYING.get(times).filter(|it| since.elapsed() > it.0) {
+            self.signal(*signal);
+            self.replaced = Some((since, times + 1));
+        }
+    }
+
     fn start(&mut self, own: &Path) -> Result<()> {
-        let mut command = Command::new(running_program(own));
-        command.arg0(own).args(&self.arguments).envs(selvedge_live::PEER_ENVIRONMENT);
+        let named = self.program.as_deref().unwrap_or(own);
+        let mut command = Command::new(self.program.as_deref().unwrap_or(running_program(own)));
+        command.arg0(named).args(&self.arguments).envs(selvedge_live::PEER_ENVIRONMENT);
         // A peer inherits the mask, so a signal that is passed on waits until the peer listens for it.
         signals().thread_block()?;
         let child = command.stdin(Stdio::null()).spawn();
         signals().thread_unblock()?;
         let child = child.with_context(|| format!("can't start the peer {}", self.name))?;
-        let words = [own.as_os_str()].into_iter().chain(command.get_args());
+        let words = [named.as_os_str()].into_iter().chain(command.get_args());
         self.listing["command"] = json!(Vec::from_iter(words.map(|it| it.to_string_lossy())));
         self.listing["pid"] = child.id().into();
         (self.child, self.at) = (Some(child), Instant::now());
@@ -80,7 +111,11 @@ pub struct Peers {
     pub all: Vec<Peer>,
     own: PathBuf,
     listing: PathBuf,
-    pub restarts: bool,
+    restarts: bool,
+    is_stopping: bool,
+    /// The program that is on trial, and how it has first failed.
+    pub trial: Option<PathBuf>,
+    pub failure: Option<String>,
     /// Whether none has failed and stayed down.
     pub is_well: bool,
 }
@@ -88,7 +123,16 @@ pub struct Peers {
 impl Peers {
     pub fn new(all: Vec<Peer>, folder: &Path, restarts: bool) -> Result<Peers> {
         let (own, listing) = (std::env::current_exe()?, folder.join("host.json"));
-        Ok(Peers { all, own, listing, restarts, is_well: true })
+        Ok(Peers {
+            all,
+            own,
+            listing,
+            restarts,
+            is_stopping: false,
+            trial: None,
+            failure: None,
+            is_well: true,
+        })
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -96,42 +140,71 @@ impl Peers {
     }
 
     pub fn stop(&mut self) {
-        self.restarts = false;
-        self.signal(Signal::TERM);
+        (self.restarts, self.is_stopping) = (false, true);
+        // One that is being replaced has had its signal, and a second would cut its transfers off.
+        for peer in &mut self.all {
+            if peer.replaced.take().is_none() {
+                peer.signal(Signal::TERM);
+            }
+        }
+    }
+
+    /// The names and processes of those that run, and are not being replaced.
+    pub fn running(&self) -> Vec<(String, u32)> {
+        let staying = self.all.iter().filter(|it| it.replaced.is_none());
+        staying.filter_map(|it| Some((it.name.clone(), it.child.as_ref()?.id()))).collect()
+    }
+
+    /// Has the chosen peers run `program`. Each stops in order, unless it has never answered.
+    pub fn switch(&mut self, program: Option<&Path>, is_chosen: impl Fn(&str) -> bool) {
+        let differs = |it: &&mut Peer| it.program.as_deref() != program && !self.is_stopping;
+        for peer in self.all.iter_mut().filter(differs).filter(|it| is_chosen(&it.name)) {
+            if peer.child.is_none() {
+                peer.at = Instant::now();
+            } else if peer.replaced.is_none() {
+                peer.signal(if peer.is_proven { Signal::TERM } else { Signal::KILL });
+                peer.replaced = Some((Instant::now(), 0));
+            }
+            (peer.program, peer.is_proven) = (program.map(Into::into), false);
+            (peer.failures, peer.has_never_run) = (0, false);
+        }
     }
 
     /// Notes the processes that have ended, and starts those that are due. Says when the next is.
     pub fn tend(&mut self) -> Option<Instant> {
         let mut has_changed = false;
-        self.all.retain_mut(|peer| {
-            let Some(status) = peer.child.as_mut().and_then(|it| it.try_wait().ok()?) else {
-                return true;
-            };
-            let name = peer.name.clone();
-            (peer.child, has_changed) = (None, self.restarts);
-            if status.success() {
-                return false;
+        for mut peer in std::mem::take(&mut self.all) {
+            let ended = peer.child.as_mut().and_then(|it| it.try_wait().ok()?);
+            has_changed |= ended.is_some() && self.restarts;
+            peer.hurry();
+            if ended.is_none_or(|status| self.on_end(&mut peer, status)) {
+                self.all.push(peer);
             }
-            let (is_removed, rest) =
-                (status.code() == Some(REMOVED.into()), peer.rest_after(Some(status)));
-            warn(match self.restarts && !is_removed {
-                true => {
-                    format!("the peer {name} ended with {status}, and starts again in {rest:?}")
-                }
-                false => format!("the peer {name} ended with {status}"),
-            });
-            !is_removed
-        });
+        }
         // A host whose options no peer takes has been given a wrong command.
-        let gives_up = !self.restarts
-            || self.all.iter().all(|it| it.failures > 0 && it.has_never_run && it.child.is_none());
-        let is_dead = |it: &mut Peer| gives_up && it.child.is_none() && it.failures > 0;
-        self.is_well &= self.all.extract_if(.., is_dead).count() == 0;
-        for peer in self.all.iter_mut().filter(|it| it.child.is_none() && it.at <= Instant::now()) {
-            has_changed = true;
-            if let Err(error) = peer.start(&self.own) {
-                warn(format!("{error:#}"));
-                peer.rest_after(None);
+        let is_hopeless = |it: &Peer| it.failures > 0 && it.has_never_run && it.child.is_none();
+        let gives_up = !self.restarts || self.all.iter().all(is_hopeless);
+        let is_dead = |it: &mut Peer| {
+            it.child.is_none()
+                && (self.is_stopping || gives_up && it.failures > 0 && self.failure.is_none())
+        };
+        self.is_well &= self.all.extract_if(.., is_dead).filter(|it| it.failures > 0).count() == 0;
+        for peer in &mut self.all {
+            let mut failure = None;
+            if peer.child.is_none() && peer.at <= Instant::now() {
+                has_changed = true;
+                failure = peer.start(&self.own).err().map(|error| format!("{error:#}"));
+                if let Some(why) = &failure {
+                    warn(why.clone());
+                    peer.rest_after(None);
+                }
+            } else if !peer.is_proven && peer.replaced.is_none() && peer.at.elapsed() > START_WITHIN
+            {
+                failure =
+                    Some(format!("the peer {} has not started in {START_WITHIN:?}", peer.name));
+            }
+            if self.trial.is_some() && peer.program == self.trial {
+                self.failure = self.failure.take().or(failure);
             }
         }
         if has_changed {
@@ -140,12 +213,38 @@ impl Peers {
         self.all.iter().filter(|it| it.child.is_none()).map(|it| it.at).min()
     }
 
+    /// Says whether the peer is to have another process.
+    fn on_end(&mut self, peer: &mut Peer, status: ExitStatus) -> bool {
+        let ended = format!("the peer {} ended with {status}", peer.name);
+        let is_on_trial = self.trial.is_some() && peer.program == self.trial && !self.is_stopping;
+        peer.child = None;
+        if status.code() == Some(REMOVED.into()) {
+            warn(ended);
+            return false;
+        } else if peer.replaced.take().is_some() {
+            peer.at = Instant::now();
+            return true;
+        } else if status.success() && (peer.is_proven || !is_on_trial) {
+            return false;
+        }
+        let rest = peer.rest_after(Some(status));
+        // People and the kernel kill good builds too, but not again and again.
+        if is_on_trial && (status.signal() != Some(Signal::KILL.as_raw()) || peer.failures > 2) {
+            self.failure.get_or_insert_with(|| ended.clone());
+        }
+        warn(if self.restarts { format!("{ended}, and starts again in {rest:?}") } else { ended });
+        true
+    }
+
     fn list(&self) {
         let running = self.all.iter().filter(|it| it.child.is_some()).map(|it| &it.listing);
         let text = format!("{:#}\n", json!({ "peers": Vec::from_iter(running) }));
-        if let Err(error) = std::fs::write(&self.listing, text) {
-            // Scripts signal the processes that it lists, so an old or partial one must not stay.
-            let _ = std::fs::remove_file(&self.listing);
+        let new = self.listing.with_extension("new");
+        if let Err(error) =
+            std::fs::write(&new, text).and_then(|()| std::fs::rename(&new, &self.listing))
+        {
+            // Scripts signal the processes that it lists, so an old one must not stay.
+            let _ = [&new, &self.listing].map(std::fs::remove_file);
             let path = self.listing.display();
             warn(format!("can't write {path}, and the peers run without it: {error}"));
         }

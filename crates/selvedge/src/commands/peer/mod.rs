@@ -1,6 +1,7 @@
 //! `selvedge peer`: runs one peer.
 
 mod addresses;
+pub(super) mod agent;
 mod growth;
 mod heap;
 mod options;
@@ -55,6 +56,11 @@ pub struct Args {
     /// How many peers divide the machine's memory, unless --memory-mib is given. `up` and `host` set it.
     #[arg(long, hide = true, default_value = "1")]
     one_of: std::num::NonZeroU64,
+    /// Answers the `host` that has started it, which follows rollouts.
+    // Gains that host its way to the fabric. Off, since no other parent asks. `host` turns it on.
+    // See journal/decisions/roles/rollouts.md.
+    #[arg(long, hide = true)]
+    agent: bool,
     /// Appends views and activations to this file, for a run's checkers.
     // Lets a checker see two owners of one role. Off, since the file grows without end. Turn it on
     // in test runs. The gain is not measured, and has no journal entry.
@@ -241,6 +247,9 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
     if let Some(address) = s3 {
         server.serve_s3(selvedge_live::listen(address)?);
+    }
+    if args.agent {
+        agent::serve(handle.clone())?;
     }
     tracing::info!(%site, %advertise, %http, "started");
 

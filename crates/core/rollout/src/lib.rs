@@ -1,0 +1,20 @@
+//! Ships a new build to the hosts that follow rollouts, a site at a time.
+//!
+//! One role has the [`Plan`]. Each host sends it a [`Report`] and reads its own part from the answer,
+//! so the role sends nothing and sets no timer, and any new owner goes on where the last one stopped.
+//! `journal/decisions/roles/rollouts.md` has the reasons.
+#![no_std]
+
+extern crate alloc;
+
+mod host;
+mod judge;
+mod plan;
+mod release;
+mod role;
+mod turns;
+
+pub use host::{Host, Report, Runs, Trouble};
+pub use plan::{Phase, Plan, Trial, Turn};
+pub use release::{Change, Description, Program, Release, Signed};
+pub use role::{Rollout, RolloutRef, Status};

@@ -1,0 +1,194 @@
+//! The role that keeps the plan.
+
+use crate::{Host, Phase, Plan, Report, Signed, Trial};
+use alloc::{string::String, vec::Vec};
+use selvedge_role::{Caller, Context, Map, Result, ensure, reject, role, stored};
+
+const HOSTS: Map<String, Host> = Map::new("hosts");
+
+/// All hosts are looked at no more often than this, however many report.
+const LOOK_EVERY_MS: u64 = 250;
+/// A host that has been silent for so long is listed no more.
+const FORGOTTEN_MS: u64 = 30 * 24 * 3_600_000;
+
+/// The fabric's rollouts. Only an admin or a peer may change them.
+#[stored(crate = selvedge_role)]
+#[derive(Debug, Default)]
+pub struct Rollout {
+    plan: Plan,
+    looked_ms: u64,
+}
+
+/// The reply to `status`.
+#[stored(crate = selvedge_role)]
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// The plan.
+    pub plan: Plan,
+    /// The hosts that follow it, without their counts.
+    pub hosts: Vec<Host>,
+    /// The owner's wall clock.
+    pub now_ms: u64,
+}
+
+impl Rollout {
+    /// The one that hosts follow.
+    pub fn of_fabric() -> RolloutRef {
+        Rollout::at("fabric")
+    }
+
+    /// Begins an operator's order.
+    fn order(&mut self, cx: &Context) -> Result<Vec<Host>> {
+        check_caller(cx)?;
+        self.plan.attempt += 1;
+        hosts(cx)
+    }
+
+    fn open_trial(&mut self) -> Result<&mut Trial> {
+        let is_open = self.plan.open_trial().is_some();
+        self.plan
+            .trial
+            .as_mut()
+            .filter(|_| is_open)
+            .ok_or_else(|| reject("no rollout is under way"))
+    }
+}
+
+fn check_caller(cx: &Context) -> Result {
+    ensure!(cx.caller() == Caller::Admin, "this needs the admin token");
+    Ok(())
+}
+
+fn hosts(cx: &Context) -> Result<Vec<Host>> {
+    HOSTS.iter(cx).map(|it| Ok(it?.1)).collect()
+}
+
+#[role(kind = "program-rollout", crate = selvedge_role)]
+impl Rollout {
+    /// Takes a host's state, and gives it the plan.
+    pub fn report(&mut self, cx: &mut Context, report: Report) -> Result<Plan> {
+        check_caller(cx)?;
+        let (now_ms, name) = (cx.now_ms(), report.name.clone());
+        let mut host = HOSTS.get(cx, &name)?.unwrap_or_default();
+        match self.plan.trial.as_mut().filter(|it| it.release.serial() == report.runs) {
+            Some(trial) if report.build.is_empty() || trial.builds.contains(&report.build) => {}
+            Some(trial) => trial.builds.push(report.build.clone()),
+            None => host.before.clone_from(&report.methods),
+        }
+        (host.report, host.seen_ms) = (report, now_ms);
+        HOSTS.insert(cx, &name, &host);
+        if now_ms.abs_diff(self.looked_ms) >= LOOK_EVERY_MS && self.is_worth_a_look(&host) {
+            self.looked_ms = now_ms;
+            self.plan.advance(&hosts(cx)?, now_ms);
+        }
+        Ok(self.plan.clone())
+    }
+
+    /// The plan, and each host's last report.
+    pub fn status(&self, cx: &Context) -> Result<Status> {
+        let mut hosts = hosts(cx)?;
+        for host in &mut hosts {
+            (host.before, host.report.methods) = Default::default();
+        }
+        Ok(Status { plan: self.plan.clone(), hosts, now_ms: cx.now_ms(), ..Status::default() })
+    }
+
+    /// Begins to ship `release`. It may take the place of one that is paused or halted.
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        release: Signed,
+        canary: Option<String>,
+        soak_ms: u64,
+        may_migrate: bool,
+    ) -> Result {
+        let (hosts, now_ms) = (self.order(cx)?, cx.now_ms());
+        let last = self.plan.trial.take();
+        ensure!(
+            last.as_ref().is_none_or(|it| !matches!(it.phase, Phase::Rolling | Phase::Undoing)),
+            "a rollout is under way: finish, pause or undo it first"
+        );
+        let earlier = last.iter().map(|it| &it.release).chain(&self.plan.finished);
+        ensure!(
+            release.serial() > earlier.map(Signed::serial).max().unwrap_or(0),
+            "the program was signed before that of the last rollout; check this machine's clock"
+        );
+        for gone in hosts.iter().filter(|it| now_ms.saturating_sub(it.seen_ms) > FORGOTTEN_MS) {
+            HOSTS.remove(cx, &gone.report.name);
+        }
+        let present = || hosts.iter().filter(|it| !it.is_away(now_ms)).map(|it| &it.report);
+        let size = |site: &&String| {
+            present().filter(|it| it.site == **site).map(|it| it.peers.len()).sum::<usize>()
+        };
+        let sites = present().map(|it| &it.site);
+        let found =
+            sites.filter(|it| canary.as_ref().is_none_or(|named| named == *it)).min_by_key(size);
+        let canary = found.cloned().ok_or_else(|| match &canary {
+            Some(site) => reject(format_args!("no host at {site} is up and follows rollouts")),
+            None => reject("no host follows rollouts; start them with `host --follow-rollouts`"),
+        })?;
+        let mut trial = Trial { release, canary, soak_ms, may_migrate, ..Trial::default() };
+        if let Some(last) = last.filter(|it| it.phase != Phase::Undone) {
+            trial.may_migrate |= last.has_migrated.is_some();
+            (trial.has_migrated, trial.builds) = (last.has_migrated, last.builds);
+        }
+        (self.plan.trial, self.plan.turn) = (Some(trial), None);
+        Ok(())
+    }
+
+    /// Gives no more hosts their turn.
+    pub fn pause(&mut self, cx: &mut Context) -> Result {
+        check_caller(cx)?;
+        let trial = self.open_trial()?;
+        if trial.phase == Phase::Rolling {
+            trial.phase = Phase::Paused;
+        }
+        (self.plan.turn, self.plan.waits_for) = (None, None);
+        Ok(())
+    }
+
+    /// Goes on after a pause or a halt, and forgives what caused that.
+    pub fn resume(&mut self, cx: &mut Context, may_migrate: bool) -> Result {
+        self.order(cx)?;
+        let trial = self.open_trial()?;
+        (trial.phase, trial.may_migrate) = (Phase::Rolling, trial.may_migrate || may_migrate);
+        Ok(())
+    }
+
+    /// Has the hosts go back to the release before. A repeat does nothing.
+    pub fn undo(&mut self, cx: &mut Context) -> Result {
+        check_caller(cx)?;
+        if self.plan.trial.is_some() && self.plan.open_trial().is_none() {
+            return Ok(());
+        }
+        self.order(cx)?;
+        let trial = self.open_trial()?;
+        if let Some(what) = &trial.has_migrated {
+            return Err(reject(format_args!(
+                "{what}, so the old one can't run those roles: pause it, and start a mended build"
+            )));
+        }
+        (trial.phase, self.plan.turn) = (Phase::Undoing, None);
+        Ok(())
+    }
+
+    /// Makes the trial's release the one to go back to. Hosts that are away take it when they return.
+    pub fn finish(&mut self, cx: &mut Context) -> Result {
+        check_caller(cx)?;
+        let hosts = hosts(cx)?;
+        self.plan.advance(&hosts, cx.now_ms());
+        let is_done = self.plan.turn.is_none() && self.plan.waits_for.is_none();
+        let trial = self.open_trial()?;
+        ensure!(trial.phase == Phase::Rolling, "the rollout has stopped: resume or undo it");
+        ensure!(is_done, "some hosts have yet to take the program");
+        self.plan.finished = self.plan.trial.take().map(|it| it.release);
+        Ok(())
+    }
+}
+
+impl Rollout {
+    /// A fabric at rest looks only when a host is behind.
+    fn is_worth_a_look(&self, host: &Host) -> bool {
+        self.plan.is_moving() || host.report.runs != self.plan.target_serial()
+    }
+}

@@ -1,0 +1,159 @@
+//! `selvedge rollout`.
+
+mod ship;
+mod status;
+
+use crate::Program;
+use crate::cli::{Fabric, Output, Session};
+use anyhow::Result;
+use selvedge_client::{Control, Selection};
+use selvedge_rollout::{Description, Phase, Rollout, Status};
+use selvedge_types::net::WIRE_VERSION;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// Ship a new build to the hosts that follow rollouts, a site at a time
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Sign a program, store it in the fabric, and begin with the canary
+    Start(ship::Args),
+    /// Show how far it has come. It exits with 1 if the rollout has halted
+    Status {
+        /// First wait until it has reached every host that is up, or has stopped
+        // Gains a script that goes on once the build is shipped. Off, since that takes minutes. Turn
+        // it on before `finish`. See journal/decisions/roles/rollouts.md.
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Give no more sites their turn
+    Pause {
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Go on after a pause or a halt
+    Resume {
+        #[command(flatten)]
+        consent: Consent,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Take every host back to the build before, and wait for that
+    Undo {
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Make the new build the one to go back to
+    Finish {
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Print what a host needs to know of this program
+    #[command(hide = true)]
+    Describe,
+}
+
+#[derive(clap::Args)]
+struct Consent {
+    /// Let the build raise the version of a kind of role, or lack a kind
+    // Gains a way to ship a migration. Off, since `undo` can't follow one. Turn it on for a build
+    // that is meant to migrate. See journal/decisions/roles/rollouts.md.
+    #[arg(long)]
+    allow_migration: bool,
+}
+
+pub fn run(Args { action }: Args, program: &Program) -> Result<ExitCode> {
+    let rollout = Rollout::of_fabric();
+    match action {
+        Action::Start(args) => ship::run(args),
+        Action::Status { wait, fabric } => {
+            let mut has_halted = false;
+            let code = fabric.run(async |session| {
+                let status = read_when(session, |it| !wait || status::is_at_rest(it)).await?;
+                has_halted = status
+                    .plan
+                    .trial
+                    .as_ref()
+                    .is_some_and(|it| matches!(it.phase, Phase::Halted(_)));
+                status::print(session, &status)
+            })?;
+            Ok(if has_halted { ExitCode::FAILURE } else { code })
+        }
+        Action::Pause { fabric } => fabric.run(async |session| {
+            session.client.invoke(rollout.pause()).await?;
+            show(session).await
+        }),
+        Action::Resume { consent, fabric } => fabric.run(async |session| {
+            session.client.invoke(rollout.resume(consent.allow_migration)).await?;
+            show(session).await
+        }),
+        Action::Undo { fabric } => fabric.run(async |session| {
+            session.client.invoke(rollout.undo()).await?;
+            let status = read_when(session, status::is_at_rest).await?;
+            bring_methods_back(session, &status).await?;
+            ship::drop_old_programs(session, &status).await?;
+            status::print(session, &status)
+        }),
+        Action::Finish { fabric } => fabric.run(async |session| {
+            session.client.invoke(rollout.finish()).await?;
+            let status = read_when(session, |_| true).await?;
+            ship::drop_old_programs(session, &status).await?;
+            status::print(session, &status)
+        }),
+        Action::Describe => {
+            Output { json: true }.print(&describe(program), String::new).map(|()| ExitCode::SUCCESS)
+        }
+    }
+}
+
+pub(super) fn describe(program: &Program) -> Description {
+    let kinds = program.registry().versions().into_iter().map(|(kind, it)| (kind.into(), it));
+    Description {
+        build: selvedge_live::build().into(),
+        wire_version: WIRE_VERSION,
+        kinds: kinds.collect(),
+    }
+}
+
+async fn show(session: &Session) -> Result<()> {
+    status::print(session, &read_when(session, |_| true).await?)
+}
+
+/// Peers restart meanwhile, so a read that fails is made again once one has succeeded.
+async fn read_when(session: &Session, is_wanted: impl Fn(&Status) -> bool) -> Result<Status> {
+    let read = || session.client.invoke(Rollout::of_fabric().status());
+    let mut status = read().await?;
+    while !is_wanted(&status) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        status = read().await.unwrap_or(status);
+    }
+    Ok(status)
+}
+
+/// Resumes the roles in which only the undone build has had methods set aside.
+async fn bring_methods_back(session: &Session, status: &Status) -> Result<()> {
+    let Some(trial) = status.plan.trial.as_ref().filter(|it| it.phase == Phase::Undone) else {
+        return Ok(());
+    };
+    let is_its_fault = |cause: &String| trial.builds.iter().any(|it| cause.ends_with(it));
+    let mut selection = Selection { kind: None, after: None, limit: 10_000 };
+    loop {
+        let roles = session.client.roles(selection.clone()).await?;
+        for it in roles.iter().filter(|it| !it.suspended && !it.set_aside.is_empty()) {
+            if it.set_aside.values().all(is_its_fault) {
+                session.client.control(it.role.clone(), Control::Resume).await?;
+            }
+        }
+        match roles.get(selection.limit - 1) {
+            Some(last) => selection.after = Some(last.role.clone()),
+            None => return Ok(()),
+        }
+    }
+}

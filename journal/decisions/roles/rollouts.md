@@ -1,0 +1,53 @@
+# Rollouts
+
+In a trial, shipping to 12 peers took a hand-written loop of 48 steps, which would be five hours for 4,000. Three bad builds passed each of the manual's checks on every peer. One had raised `version`, so after the rollback all 24 roles refused every call.
+
+## Who decides
+
+One stock role has the plan. Hosts report to it, and read their part from the answer. It sends nothing and has no timer, so a failover of its owner needs no code.
+
+- **A turn needs every slot to have three copies,** by a report of the last 3 s. A host that restarts all its peers can't report, and looks like one that has lost power. Waiting for it by name would stop the rollout at each dead host, and going on after a timeout would take a second holder. With this rule a silent host needs no verdict.
+- **So a site that loses power stops the rollout** until it is back or its slots are repaired. Going on with sites that share no slot with it was not built: among 60 sites, nearly every pair shares one.
+- **A host that can't fetch the program is passed over,** unless it is in the canary. Otherwise one full disk would stop every site after it.
+- **`undo` skips that wait for hosts that don't serve,** since the bad build may be why slots are short.
+- An idle host reports every 5 s, so that `start` knows who is there. That is 40 writes a second for 200 hosts.
+
+## How `host` reaches the fabric
+
+It has its peers' credentials and no token.
+
+| Option | Against |
+|---|---|
+| A token for each host | One more secret to issue and rotate |
+| A native client with a peer's certificate | A second process would speak under that peer's name, and `host` would be bound to one wire version |
+| The peer replaces itself | A build that can't start can't go back |
+| **Three questions to its own peers, as JSON on a local socket** | It is deaf while all its peers are down |
+
+The last was built. Because it is deaf then, `host` goes back by itself, and reports afterwards. It checks signature and hash itself, and the peer only carries bytes.
+
+The program is a file under a pin, and not a dataset version as first planned. It has no use for names, a catalog or retirement.
+
+## The halt
+
+Hosts sum their peers' counts by method. The new build's share of failures is compared with twice the old one's, over the whole fabric. The old counts begin when each peer started, so a method that has always failed halts nothing.
+The thresholds (3 failures and 1%; 20 errors and 20%) are argued, not tuned. Errors get more slack since callers cause them too. A method that runs away resets its peer's counts, so it is found by its report, which now names the build. `undo` uses that name to resume just the roles that the build has blocked.
+
+A peer that is killed once does not count against a build, or an operator's or the kernel's kill would halt a good one.
+
+## Migrations
+
+The plan was that they wait for `finish`. But a build with a higher `version` can't run a role that has not migrated, so each role would stop once two of its holders had that build. And at the canary alone such a build owns no role, so it would pass any soak without running a method.
+So hosts ask the program for its kinds before any peer restarts, and a raised version halts there. After consent, `undo` is refused once a second holder may have had the build, and `start` takes a mended one. A build that lacks a kind halts likewise, since nothing would fail before a role's last holder had it.
+
+Fields that the new build has stored can still make [the old one's writes wait](../../../docs/upgrades.md#rolling-back) after an `undo`. Nothing is lost, and nothing warns of it beforehand.
+
+## A trial
+
+60 peers on 12 hosts in 6 sites, on four shared cores, in the development profile. A real program was shipped with a soak of 10 s, under 165 appends a second over HTTP. One site was killed for 30 s midway, and later the role's owner. It took 81 s, of which 35 were the wait for that site, and a site's turn took 2 to 4 s. None of 13,438 calls failed or was applied twice, and the slowest took 0.44 s.
+Under load some slots are short for moments, which delayed each turn by up to 4 s. That wait may be much longer under the main job's load, which has not been tried.
+
+## Not done
+
+- A new release of Selvedge. A program of another wire version is refused.
+- Replaying captured turns on the new build before it is shipped, which would find a migration's bugs while it can still be undone.
+- Rollouts among the simulator's faults, and on the web page.
