@@ -53,6 +53,11 @@ macro_rules! mirror {
                 size + self.notes
             }
 
+            pub fn parse(&mut self, text: String) -> Result {
+                assert!(!text.starts_with('!'), "a bad sign");
+                Err(selvedge::reject("no text is good"))
+            }
+
             pub fn guess(&mut self) {
                 self.notes = std::process::id().into();
             }
@@ -82,6 +87,7 @@ fn main() -> ExitCode {
         threads.spawn(a_live_answers_bug_is_replayed_after_many_calls_and_its_owners_death);
         threads.spawn(a_method_that_was_set_aside_is_kept_with_its_argument);
         threads.spawn(only_an_admin_looks_inside_and_bad_files_are_refused);
+        threads.spawn(failures_keep_within_their_callers_quota);
         threads.spawn(metrics_count_each_methods_outcomes_and_callers_add_no_label);
     });
     ExitCode::SUCCESS
@@ -247,4 +253,23 @@ fn metrics_count_each_methods_outcomes_and_callers_add_no_label() {
     assert_eq!(notes, [2.0, 2.0, 2.0, 0.0], "{text}");
     assert_eq!([runs("mirror", "(unknown)", "unfit"), runs("list", "read", "ok")], [2.0, 1.0]);
     assert!(total("seconds", r#"kind="mirror",method="note""#) > 0.0 && !text.contains("invented"));
+}
+
+fn failures_keep_within_their_callers_quota() {
+    let fabric = up(&[]);
+    let words = "token create small --write mirror/* --quota 1MB --out small.toml";
+    fabric.json(&Vec::from_iter(words.split(' ')));
+    let seed = fabric.peer(0)["address"].as_str().unwrap();
+    let kept = |sign: char, name: u32| {
+        let argument = json!({ "text": sign.to_string().repeat(100_000) }).to_string();
+        let role = format!("mirror/{name}");
+        fabric.run(&["call", &role, "parse", &argument, "--client", "small.toml", "--seed", seed]);
+        let shown = fabric.run(&["role", "show", &role, "--json"]).stdout;
+        serde_json::from_slice::<Value>(&shown).unwrap()["failures"][0]["bytes"]
+            .as_u64()
+            .unwrap_or(0)
+    };
+    assert_eq!((0..15).map(|name| kept('?', name)).sum::<u64>(), 0);
+    let panics: u64 = (0..15).map(|name| kept('!', name)).sum();
+    assert!((500_000..=1_000_000).contains(&panics), "{panics} bytes are kept");
 }

@@ -30,6 +30,11 @@ A rare rejection is still lost if it begins as a common one does, or if its own 
 
 The share of a peer's memory is checked only by owners, so a peer that owns nothing may hold more. Failures end at the role's next start or failure after 30 days. A timer would have kept idle roles awake.
 
+## Quotas
+
+At first failures were left out of named tokens' quotas, since they have a budget of their own. A check of the promises then had a token with 1 MB make roles keep 24 MB of rejected arguments, which also used up the room for everybody's failures.
+Charging all of them would let a caller's ordinary mistakes eat its quota for a month, and keeping none would hide the panics that such callers cause. So a token with a quota pays for its calls that panic or wait, and its rejected calls and its reads are not kept. With no room left, such a call is refused. An async call's later turns are charged to nobody, as is all else that they store.
+
 ## What it costs
 
 Instructions under callgrind, in the development profile, for 10,000 requests to three lists on three simulated peers. The whole simulation takes 355,300 for a write, of which about 206,000 are in the peers' cores, and 123,500 for a read.

@@ -32,6 +32,8 @@ pub enum Account {
     /// What roles were left to act on: messages, effects, timers and the arguments of async calls.
     /// It may end up anywhere, so it counts for good.
     PassedOn,
+    /// What roles keep of this day's calls that failed, until they have forgotten that.
+    Failures(u64),
 }
 
 /// What one request adds to each account, or takes from it.
@@ -57,18 +59,24 @@ impl Account {
     }
 
     /// What a call's turn costs.
-    pub fn of_turn(role: &RoleId, Growth { kept, keys, passed_on }: Growth, wall_ms: u64) -> Costs {
+    pub fn of_turn(role: &RoleId, growth: Growth, wall_ms: u64) -> Costs {
+        let Growth { kept, keys, passed_on, failures } = growth;
         let keys = (Account::Keys(wall_ms / DAY_MS), keys.max(0));
-        match is_catalog(role) {
+        let mut costs = match is_catalog(role) {
             // A retirement sets a timer, and must never be refused for that.
             true if kept < 0 => vec![keys],
             true => vec![(Account::Catalog(wall_ms / DAY_MS), (kept + passed_on).max(0)), keys],
             false => vec![(Account::State, kept), (Account::PassedOn, passed_on.max(0)), keys],
-        }
+        };
+        costs.extend((failures > 0).then_some((Account::Failures(wall_ms / DAY_MS), failures)));
+        costs
     }
 
     pub(crate) fn is_in_memory(self) -> bool {
-        matches!(self, Account::State | Account::Catalog(_) | Account::Keys(_))
+        matches!(
+            self,
+            Account::State | Account::Catalog(_) | Account::Keys(_) | Account::Failures(_)
+        )
     }
 
     fn has_ended(self, view: &View, wall_ms: u64) -> bool {
@@ -77,6 +85,7 @@ impl Account {
                 view.knows_pin(pin) && view.pin(pin).is_none()
             }
             Account::Keys(day) | Account::Catalog(day) => day + 2 <= wall_ms / DAY_MS,
+            Account::Failures(day) => day + 31 <= wall_ms / DAY_MS,
             Account::State | Account::PassedOn => false,
         }
     }

@@ -42,12 +42,18 @@ impl Shared {
 
 impl Activation {
     /// How many more bytes the role may take for failures of this class.
-    pub fn room_for(&self, store: &LocalStore, class: Class) -> Option<u64> {
-        // A stock role's rejection is its answer to a caller's mistake.
+    pub fn room_for(
+        &self,
+        store: &LocalStore,
+        client: Option<&Principal>,
+        class: Class,
+    ) -> Option<u64> {
+        // A stock role's rejection is its answer to a caller's mistake. A token pays for what is
+        // kept of its calls, and its mistakes must not use its quota up.
         let is_stock = [List::KIND, Catalog::KIND, Directory::KIND].contains(&self.role.kind());
+        let is_routine = class == Class::Rejected && (is_stock || has_quota(client));
         let may_grow = self.has_room(store) && store.lets_roles_grow();
-        (may_grow && !(is_stock && class == Class::Rejected))
-            .then(|| store.room_for_incidents(class))
+        (may_grow && !is_routine).then(|| store.room_for_incidents(class))
     }
 
     /// Takes a read that has panicked as a turn, if that would be kept.
@@ -60,8 +66,11 @@ impl Activation {
         (client, args): (&Principal, &Bytes),
     ) {
         let store = &*ocx.store;
-        let (registry, room) = (&shared.registry, &|class| self.room_for(store, class));
+        let (registry, room) =
+            (&shared.registry, &|class| self.room_for(store, Some(client), class));
+        // Nothing charges a read to a quota.
         if ocx.quorum_check.majority
+            && !has_quota(Some(client))
             && self.refusal(store, true).is_none()
             && let Some(replica) = store.replicas.get(&self.role)
             && shared.keeper.wants(
@@ -77,4 +86,8 @@ impl Activation {
             self.apply(cx, ocx.store, shared, turn, false);
         }
     }
+}
+
+fn has_quota(client: Option<&Principal>) -> bool {
+    matches!(client, Some(Principal::Named(_, grant)) if grant.quota.is_some())
 }

@@ -348,7 +348,7 @@ impl Activation {
         }
         let machine = Machine { steady_ms: steady_ms(cx), has_memory, process: self.process };
         let (state, env) = self.prepare(cx, store, client);
-        let room = &|class| self.room_for(store, class);
+        let room = &|class| self.room_for(store, client, class);
         let (called, is_counted) = match input {
             Input::Call { id, method, .. } => (Some(method), id != READ),
             _ => (None, true),

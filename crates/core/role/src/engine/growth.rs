@@ -10,7 +10,7 @@ use selvedge_types::Bytes;
 const ENTRY_BYTES: usize = 64;
 
 /// Bytes added, or removed. The replies that are kept for routers' retries go within minutes, and
-/// are left out. So are failed turns, which have a budget of their own.
+/// are left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Growth {
     /// In the role's value and maps.
@@ -19,6 +19,8 @@ pub struct Growth {
     pub keys: i64,
     /// In what the role has yet to do: effects, timers and async calls.
     pub passed_on: i64,
+    /// In the failed turns that it keeps.
+    pub failures: i64,
 }
 
 impl Growth {
@@ -34,7 +36,9 @@ impl Growth {
                 growth.kept += added;
             } else if is_in([Space::Keys, Space::KeyOrder]) {
                 growth.keys += added;
-            } else if !is_in([Space::Sessions, Space::Ledger]) && !is_of_an_incident(key) {
+            } else if is_of_an_incident(key) {
+                growth.failures += added;
+            } else if !is_in([Space::Sessions, Space::Ledger]) {
                 growth.passed_on += added;
             }
         }
