@@ -13,7 +13,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A site that is cut off serves by name](decisions/disks/a-cut-off-site-serves-by-name.md)
 - [Refills, upkeep and rebuilds on a real disk](decisions/disks/a-real-disk.md)
+- [A version is checked where it differs](decisions/disks/a-version-is-checked-where-it-differs.md)
 - [Unreadable files, deleted files and the reserve](decisions/disks/bad-disks.md)
+- [Changing some files of a dataset, and tags](decisions/disks/changing-some-files.md)
 - [Checking the stored index, the disk's queue and removal](decisions/disks/checking-the-stored-index.md)
 - [How a peer stores chunks](decisions/disks/chunk-store.md)
 - [Writing a chunk: three copies from the writer, or one holder forwarding](decisions/disks/chunk-writes.md)
@@ -27,9 +29,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [How data ends](decisions/disks/deletion.md)
 - [Background work gets a disk's spare time](decisions/disks/disk-queue.md)
 - [Cold reads and syncs](decisions/disks/disk-scheduling.md)
+- [Faster refills](decisions/disks/faster-refills.md)
+- [Fetching many files](decisions/disks/fetching-many-files.md)
 - [Hot reads of datasets](decisions/disks/hot-reads-of-datasets.md)
 - [The index goes on the disk, in sorted runs](decisions/disks/index-on-disk.md)
 - [Large stores](decisions/disks/large-stores.md)
+- [Mirrors](decisions/disks/mirrors.md)
 - [One copy or three](decisions/disks/one-copy-or-three.md)
 - [Three wrong assumptions about real disks](decisions/disks/real-disks.md)
 - [A site fetches a chunk once](decisions/disks/site-cache.md)
@@ -52,15 +57,18 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Gathering a hot role's callers](decisions/network/gathering-callers.md)
 - [Homes on thin uplinks](decisions/network/homes.md)
 - [Four ways in which real hosts differed from the tests'](decisions/network/hosts-as-they-are.md)
+- [A role is hot by its rate, and everybody is told](decisions/network/hot-roles-by-rate.md)
 - [A role hotter than its holders' machines](decisions/network/hot-roles.md)
 - [Links and the event loop](decisions/network/links.md)
 - [Datagrams within a site and a region](decisions/network/near-datagrams.md)
 - [One HTTP client's flood](decisions/network/one-clients-flood.md)
 - [One delay, and a window at the caller](decisions/network/one-delay-and-a-callers-window.md)
+- [One verdict on a late host](decisions/network/one-verdict.md)
 - [Overload: who refuses, and when](decisions/network/overload.md)
 - [Reaching a peer: a link of its own, or a door into its site](decisions/network/reaching-peers.md)
 - [A site's return, and hosts that are short of CPU](decisions/network/returns-and-slow-hosts.md)
 - [Routing: ranking, hedging and learning of views](decisions/network/routing.md)
+- [A slow host sheds sooner, and more](decisions/network/shedding-sooner.md)
 - [Shortages that pass](decisions/network/shortages-that-pass.md)
 - [Hosts that are short of CPU](decisions/network/starved-hosts.md)
 
@@ -72,6 +80,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Health that counts durable copies](decisions/placement/health.md)
 - [How holders level their chunks](decisions/placement/levelling-chunks.md)
 - [A chunk with no good copy was forgotten](decisions/placement/lost-chunks.md)
+- [Moves take what is spare](decisions/placement/moves-take-what-is-spare.md)
 - [Placement: capped rendezvous hashing without scoring every pair](decisions/placement/placement.md)
 - [Replacing holders that can't write, and taking back those that return](decisions/placement/replacing-holders.md)
 - [Vanished segments read as absent](decisions/placement/segments-have-markers.md)
@@ -96,6 +105,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The role API and its turn engine](decisions/roles/role-api.md)
 - [How a role's state is replicated](decisions/roles/role-log.md)
 - [Reading a role: witnesses, confirmation or a lease](decisions/roles/role-reads.md)
+- [Rollouts](decisions/roles/rollouts.md)
 - [Methods that run away](decisions/roles/runaway-methods.md)
 - [A step takes its input, and a replay that differs parks](decisions/roles/steps-take-their-input.md)
 - [Stored types carry other builds' fields themselves](decisions/roles/stored-types.md)
@@ -107,12 +117,14 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A cheaper relay, but not a kinder one](decisions/tools/a-cheaper-relay.md)
 - [Checking from outside](decisions/tools/checking-from-outside.md)
 - [Checking histories](decisions/tools/checking-histories.md)
+- [A guided build, and huge pages while a peer is busy](decisions/tools/guided-build.md)
 - [The sweep never drew what loses data](decisions/tools/harsh-seeds.md)
 - [Making the simulator as slow as real machines](decisions/tools/host-model.md)
 - [`host` restarts its peers](decisions/tools/host-restarts-its-peers.md)
 - [Limits that stay](decisions/tools/limits-that-stay.md)
 - [Modelling the internet](decisions/tools/modelling-the-internet.md)
 - [Names](decisions/tools/names.md)
+- [A model of one-core hosts that fails as they did](decisions/tools/one-core-hosts.md)
 - [The live page and the timeline](decisions/tools/operators-pages.md)
 - [Quick builds](decisions/tools/quick-builds.md)
 - [The simulator](decisions/tools/simulator.md)
@@ -131,6 +143,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Releases no longer work together](decisions/views/ending-mixed-operation.md)
 - [Failure detection: a site in 0.3 s, a pause never](decisions/views/failure-detection.md)
 - [Founding is one order, bound to the disks that it met](decisions/views/founding-is-an-order.md)
+- [Frozen machines, and returns, in a very large fabric](decisions/views/frozen-machines-in-a-large-fabric.md)
 - [Majority contact: relays, not gossip](decisions/views/majority-contact.md)
 - [Naming cold starts](decisions/views/naming-cold-starts.md)
 - [Native clients send datagrams, with passes](decisions/views/passes.md)
@@ -160,8 +173,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Why proofs lapsed on 1,000 machines](measurements/lapsed-proofs.md)
 - [Going from one machine to 1,000](measurements/many-machines.md)
 - [4,000 processes on one machine](measurements/one-machine.md)
+- [Pauses and a cut, on a model of one-core hosts](measurements/pauses-and-cuts-on-one-core-hosts.md)
 - [Upkeep that wakes nobody](measurements/quiet-datagrams.md)
 - [Requests per core](measurements/requests-per-core.md)
+- [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
@@ -207,6 +222,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The tests that changed from `3d6cbb52` to `753044bd`](reviews/tests-that-changed-up-to-753044bd.md)
 - [The tests that changed from `f2522a34` to `8b840311`](reviews/tests-that-changed-up-to-8b840311.md)
 - [The tests that changed from `ec891fac` to `ca0804b5`](reviews/tests-that-changed-up-to-ca0804b5.md)
+- [Three failures of fresh seeds were traced](reviews/three-fresh-seeds-were-traced.md)
 - [Two excuses in the checks of chunks](reviews/two-excuses-in-the-checks-of-chunks.md)
 - [Two stalls, and the tests that changed since ef8cb30d](reviews/two-stalls-and-changed-tests.md)
 - [Unnamed losses refused every publication](reviews/unnamed-losses-refused-publications.md)
@@ -252,6 +268,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A probation outlasted the simulator's audit](bugs/checks/a-probation-outlasted-the-audit.md)
 - [A repeated write awaited no receipt from a holder that had returned](bugs/checks/a-repeated-write-awaited-no-receipt.md)
 - [A test lent its clock to every thread](bugs/checks/a-test-lent-its-clock-to-all-threads.md)
+- [A witness's answer was judged as it left](bugs/checks/a-witness-was-judged-as-it-left.md)
 - [Health said `degraded` while every role waited for an operator](bugs/checks/degraded-while-roles-wait.md)
 - [A peer was called drained while it had the only copy](bugs/checks/drained-with-the-only-copy.md)
 - [Eight draws of a saturated machine](bugs/checks/eight-draws-of-a-saturated-machine.md)
@@ -370,6 +387,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Python took names for text](bugs/datasets/python-took-names-for-text.md)
 - [Quotas were wrong in both directions](bugs/datasets/quotas-were-guessed.md)
 - [rclone emptied a mirror when a fault came amid its crawl](bugs/datasets/rclone-emptied-a-mirror-amid-a-crawl.md)
+- [Reading threads kept their heaps](bugs/datasets/reading-threads-kept-their-heaps.md)
 - [A retired version listed as empty](bugs/datasets/retired-version-listed-as-empty.md)
 - [A role could not publish once its catalog's pin was dropped](bugs/datasets/role-kept-a-dropped-pin.md)
 - [S3's `latest/` was wrong behind nginx](bugs/datasets/s3-latest-behind-nginx.md)
@@ -379,6 +397,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A takedown's record led to the file's parts](bugs/datasets/takedowns-record-led-to-the-parts.md)
 - [Three small mismatches of S3 and Python](bugs/datasets/three-small-mismatches.md)
 - [A fetch's unfinished files filled the disk](bugs/datasets/unfinished-files-filled-the-disk.md)
+- [A dataset's used bytes were too low after a race](bugs/datasets/used-bytes-were-too-low.md)
 - [wget copied nothing from a link to a folder](bugs/datasets/wget-copied-nothing-from-a-link.md)
 - [wget copied part of a version, and links gave other files](bugs/datasets/wget-copied-part-of-a-version.md)
 
@@ -457,6 +476,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A home's late start renewed a read's 10 s](bugs/network/a-homes-late-start-renewed-a-read.md)
 - [A read of very late holders never gained priority](bugs/network/a-read-never-gained-priority.md)
 - [A read that had lost its source ran out of time in a moving queue](bugs/network/a-read-that-lost-its-source-ran-out-of-time.md)
+- [A returned site got small packets](bugs/network/a-returned-site-got-small-packets.md)
+- [A robbed host refused its own requests](bugs/network/a-robbed-host-refused-its-own-requests.md)
 - [A slow card seemed to hold megabytes](bugs/network/a-slow-card-seemed-to-hold-megabytes.md)
 - [Cuts were taken for throttled UDP, and a refill crawled](bugs/network/cuts-taken-for-throttled-udp.md)
 - [Under an emulator, nothing said what was missing](bugs/network/emulators-lack-socket-options.md)
@@ -483,6 +504,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two moments in a queue renewed a read's 10 s](bugs/network/two-moments-in-a-queue-renewed-a-read.md)
 - [Delay that wanders throttles a link](bugs/network/wandering-delay-throttles-a-link.md)
 - [Where slow chunks waited](bugs/network/where-slow-chunks-waited.md)
+- [Writes failed on a line that still delivered](bugs/network/writes-failed-on-a-line-that-delivered.md)
 - [Writes waited for a holder on a thin line](bugs/network/writes-waited-for-a-thin-holder.md)
 
 ### Orders
@@ -684,6 +706,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A peer answered for the member whose address it had taken](bugs/views/answers-from-a-peer-at-anothers-address.md)
 - [A peer woke and took a sound peer down](bugs/views/convictions-that-waited-in-a-paused-peer.md)
 - [A copy from a fabric of one forked the views](bugs/views/copy-from-a-fabric-of-one.md)
+- [Crashed originals passed for old copies of their clones](bugs/views/crashed-originals-passed-for-old-copies.md)
 - [A folder that was left behind kept its boot record](bugs/views/folder-left-behind-kept-its-boot-record.md)
 - [A full fabric with many takedowns stopped deciding](bugs/views/full-fabric-had-no-room-for-its-view.md)
 - [Helpers outbid each other faster than disks could vote](bugs/views/helpers-outran-slow-disks.md)
