@@ -80,3 +80,7 @@ Machines were neither mostly busy nor mostly waiting for each other, so the firs
 Traffic crossed tunnels that use the machines' own cores, and processors differ between machines. The peers' folders lay on the root disk, and site 0's on a file system in a file.
 
 `gather` lost the records of 59 and 174 machines, since one broken connection cancelled all that waited, so they were fetched from each machine instead. Senders now try again.
+
+## The next question, written before the machines were started
+
+Hot roles are now found by their rate, robbed hosts shed trunks and roles, a returned site's links keep their large packets, and clients cache chunks. Each was built on the first table, and shown only in a model that has promised success before. Does the full size hold now, and where does its time go?
