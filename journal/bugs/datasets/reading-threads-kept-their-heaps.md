@@ -10,6 +10,8 @@ With the load paused for 28 s they ended, and the peer went from 56 to 19 MB.
 
 **Fix.** A thread ends at its first idle moment once it is 10 s old. That starts at most three threads a second.
 
+Afterwards the same load gave 35 MB at minute 10, beside 41 before, and the threads came and went. That run was too short to show a level.
+
 **Wrong guesses.** The history of views, the catalogs' receipts and the journal's index all grow with publications. None was among the largest dozen allocations. A first rerun of the soak did grow without end, by 27 MB of chunks a minute, because it sent no stamps and so dropped no pin.
 
 **Test.** `a_trickle_of_reads_keeps_no_thread_for_good`.

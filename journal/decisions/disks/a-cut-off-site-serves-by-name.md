@@ -23,7 +23,7 @@ A gap of over 4 s between two looks, by either clock, ends the standing of all v
 ## What it means
 
 - A retirement, `--private` or takedown that is acknowledged elsewhere during the cut does not bind this gateway until it is in contact again. From then on every read asks the catalog.
-- The same holds for one that was acknowledged after the last renewal, unless a read has met it. That is up to 4 s before the cut, or 14 s if the catalog was silent already. HTTP caches may keep such a version for 5 s anyway.
+- The same holds for one that was acknowledged after the last renewal, unless a read has met it. That is up to 4 s before the cut, or 14 s if the catalog was silent already. HTTP caches may keep such a version for 5 s anyway. To close that gap each retirement, and so each publication with `--keep`, would have to wait out a renewal before it is acknowledged.
 - Private datasets, `latest` and lists of versions give errors, as before. So does a version that this gateway has not served since it started, even if another at its site has.
 
 **Test.** `a_site_that_is_cut_off_serves_the_public_versions_that_it_has_served`, which also closes one dataset and retires another before the cut, with no read to tell the gateway.

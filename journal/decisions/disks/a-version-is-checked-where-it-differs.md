@@ -30,11 +30,12 @@ What each process has met can't tell of one that came and went. The digest cover
 
 ## Figures
 
-Three peers, one run each, of a development build against a release of the old design:
+Three peers, and one run of each release:
 
 | One change in | Peers' CPU before | After |
 |---|---|---|
 | 100,000 tiny files | 0.85 s | 0.05 s |
+| One file of 2 GB | 8.8 s | 0.10 s |
 
 In the model, a change in 12,000 files and 90 MB takes under 80 requests with its audit and count, and the first publication over 10,000.
 
