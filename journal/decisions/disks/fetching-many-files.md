@@ -28,8 +28,8 @@ Releases, in turn, on four cores of a loaded machine. Small files went to ext4, 
 | Case | Before | After | rsync |
 |---|---|---|---|
 | Python, 10,000 files, three runs | 19 s, on another day | 1.07, 1.10, 1.47 s | 0.96, 1.15, 1.25 s |
-| The command, 100,000 files, one run | 22.6 s, and 45 CPU seconds | 3.4 s, and 7.9 | 6.6 s, on another day |
+| The command, 100,000 files, two runs | 22.6 s and 45 CPU seconds, in another run | 4.0, 4.4 s, and about 8 | 10.4, 10.4 s |
 | Eight bytes in 2 GB, one run | 4.5 s | 2.8 s | 4.0 s |
 
-rsync's run with 100,000 files did not end in the time that it had. In another run it took 2.4 s for the change in 2 GB, so that lead is within the noise, and needs free cores.
+In another run rsync took 2.4 s for the change in 2 GB, so that lead is within the noise, and needs free cores.
 The command's memory for 100,000 files rose from 195 to 269 MB, which includes the client's new cache of 64 MiB. A fetch with one change among those files still reads them all on one thread, in 2 s.
