@@ -207,6 +207,16 @@ fn a_quota_that_is_given_later_counts_what_was_stored_before() {
 }
 
 #[test]
+fn a_quota_counts_all_of_a_chunk_while_one_of_its_holders_is_down() {
+    let (fabric, _) = start();
+    fabric.stop(2);
+    plant(&fabric, 3_000_000);
+    succeeds(&fabric, "dataset publish weather-eu tree");
+    plant(&fabric, 3_000_001);
+    assert_refused(&mut as_weather(&fabric, "dataset publish weather-us tree"), "quota of 5000000");
+}
+
+#[test]
 fn neither_a_restart_nor_a_restore_brings_a_revoked_token_back() {
     let (mut fabric, weather) = start();
     let kept = fabric.json(&["token", "create", "kept", "--read=*"])["token"].take();

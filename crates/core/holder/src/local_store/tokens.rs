@@ -30,7 +30,8 @@ impl LocalStore {
         let (store, none) = (self.chunks.store(), Pins::none());
         let has = store.pins(hash).ok().flatten().unwrap_or(&none);
         let bytes = body.map(|it| cx.probe.size_of(it)).or_else(|| store.size(hash).ok()?);
-        let holders = self.view.slot(hash.slot(self.view.slot_count())).holders.len();
+        // Repair is free, so those that are up pay for those that are down.
+        let holders = self.view.slot(hash.slot(self.view.slot_count())).up.len();
         match has.covers(&pin.into()) {
             true => Costs::new(),
             false => Account::of_chunk(&self.view, pin, has, bytes.unwrap_or(0), holders),
