@@ -1,5 +1,7 @@
 # Gathering a hot role's callers
 
+The trigger and the choice of gatherers described here have been [replaced](hot-roles-by-rate.md).
+
 ## The problem
 
 [Gaps](hot-roles.md) kept a hot role's owner, at up to 0.8 s a request, and not at all when 25,000 requests a second came at once.

@@ -95,6 +95,8 @@ fn a_role_whose_packets_would_drown_its_hosts_is_served_in_fewer() {
     let scenario = Scenario::parse(include_str!("../../../../scenarios/hot-owner.toml")).unwrap();
     let report = run(&scenario, 1).report;
     assert_eq!((report.running_marked_down, report.generation_changes), (0, 0));
+    // Hosts that the cold start swamps are listed as strained, and must not come and go.
+    assert!(report.views <= 10, "{} views", report.views);
 }
 
 #[test]

@@ -5,10 +5,11 @@
 //! after it did: equal reads in one batch share a query, and a call is joined only by its own repeats.
 
 use super::pace::Pace;
+use super::window::Window;
 use crate::health::{CUT_AFTER, Health};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::net::{Access, Endpoint, Lane};
+use selvedge_types::net::{Access, Endpoint, Lane, Sender};
 use selvedge_types::operation::{Done, Failure, Invocation, Outcome};
 use selvedge_types::request::{
     Answer, CallId, Heat, Refusal, Request, RequestKind, Response, RoundTrips,
@@ -18,13 +19,6 @@ use selvedge_view::View;
 
 /// The most requests that may wait here, for their batch or for an answer.
 const MOST_WAITING: usize = 1 << 14;
-/// The most calls that a role's gatherers together have on their way. The owner's threshold shrinks
-/// it.
-const WINDOW: usize = 1 << 14;
-/// It is shared out among at least so many.
-const FEWEST_SHARERS: usize = 24;
-/// A call that has had no room in the window for this long is refused.
-const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A call that has had no answer in this time may have been lost, so a repeat of it is passed on.
 const CALL_LIFE: Duration = Duration::from_secs(3);
 /// The same, while other calls are answered in time.
@@ -37,6 +31,8 @@ const FIRST_INTERVAL: Duration = Duration::from_millis(40);
 /// The most that the copies of one result may take. Further callers ask again.
 const COPIES_BYTES: usize = 32 << 20;
 const BUSY: Response = Response::Refused(Refusal::Busy { retry_after_ms: 50 });
+/// Tells a caller that it would wait in vain.
+pub const PAST_CAPACITY: Refusal = Refusal::Busy { retry_after_ms: 1000 };
 
 /// A caller's request to a gatherer.
 #[derive(Clone, Debug)]
@@ -131,6 +127,7 @@ struct Role {
     taken: u32,
     /// How many queries are under way.
     reading: usize,
+    window: Window,
     call_pace: Pace,
     read_pace: Pace,
 }
@@ -252,7 +249,7 @@ impl Gatherer {
     fn expire(&mut self, cx: &mut Cx, owner: Option<PeerId>, role: &mut Role) {
         let has_moved = core::mem::replace(&mut role.owner, owner) != owner;
         if has_moved {
-            (role.call_pace, role.read_pace) = Default::default();
+            (role.window, role.call_pace, role.read_pace) = Default::default();
         }
         while let Some((_, id)) = role.expiries.pop_front_if(|(at, _)| has_moved || *at <= cx.now) {
             if let Some((work, callers, _)) = self.passed.remove(&id) {
@@ -260,10 +257,16 @@ impl Gatherer {
                 self.waiting -= callers.len();
             }
         }
-        while let Some((_, work)) = role.calls.pop_front_if(|it| cx.now - it.0 > LONGEST_QUEUE) {
+        let longest = role.window.longest_wait(cx.now);
+        let refusal = if role.window.is_past_capacity(cx.now) {
+            Response::Refused(PAST_CAPACITY)
+        } else {
+            BUSY
+        };
+        while let Some((_, work)) = role.calls.pop_front_if(|it| cx.now - it.0 > longest) {
             for caller in role.callers.remove(&work).unwrap_or_default() {
                 self.waiting -= 1;
-                caller.answer(cx, BUSY);
+                caller.answer(cx, refusal.clone());
             }
         }
     }
@@ -276,8 +279,8 @@ impl Gatherer {
         role: &mut Role,
         mut new_id: impl FnMut() -> (u64, OpId),
     ) {
-        let Known { view, health } = known;
-        let Some((owner, to)) = role.owner.and_then(|it| Some((it, view.endpoint(it)?))) else {
+        let view = known.view;
+        let Some(to) = role.owner.and_then(|it| view.endpoint(it)) else {
             return;
         };
         let heat = known.heat(cx.now, name).unwrap_or(Heat::none(name.point()));
@@ -286,9 +289,7 @@ impl Gatherer {
             let kind = RequestKind::Batch { role: name.clone(), requests, heat };
             cx.send(to, Lane::Data, &Request::new(new_id().1, kind));
         }
-        let gatherers = usize::from(heat.gatherers).max(FEWEST_SHARERS);
-        let admitted = usize::from(u16::MAX - health.shed_below(cx.now, owner));
-        let window = (WINDOW / gatherers * admitted).div_ceil(u16::MAX.into()).max(1);
+        let (window, before) = (role.window.size(heat.gatherers), role.sent.len());
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
             let ((key, op), (invocation, Some((id, ..)), behalf)) = (new_id(), work.clone()) else {
                 continue;
@@ -307,14 +308,21 @@ impl Gatherer {
             let callers = role.callers.remove(&work).unwrap_or_default();
             self.passed.insert(key, (work, callers, cx.now));
         }
+        if role.sent.len() > before || role.calls.is_empty() {
+            role.window.on_batch(cx.now, !role.calls.is_empty());
+        }
     }
 
     /// Passes back what the owner has said to the call `id`.
-    pub fn on_said(&mut self, cx: &mut Cx, id: u64, response: Response) {
+    pub fn on_said(&mut self, cx: &mut Cx, id: u64, sender: Sender, response: Response) {
         // A query's late answers come here too.
-        if self.passed.get(&id).is_some_and(|(work, ..)| work.1.is_some()) {
-            self.pass_back(cx, id, response, false);
+        let Some((work, ..)) = self.passed.get(&id).filter(|(work, ..)| work.1.is_some()) else {
+            return;
+        };
+        if let Some(role) = self.roles.get_mut(&work.0.role) {
+            role.window.on_answer(role.sent.len(), sender.is_late() || sender.shed_below > 0);
         }
+        self.pass_back(cx, id, response, false);
     }
 
     fn pass_back(&mut self, cx: &mut Cx, id: u64, response: Response, was_polled: bool) {

@@ -10,10 +10,11 @@ mod herald;
 mod hot_roles;
 mod meter;
 mod pace;
+mod window;
 
 pub(crate) use choice::{Chooser, Pair};
 pub use gatherer::Consignment;
-pub(crate) use gatherer::{Gatherer, Known, Read};
+pub(crate) use gatherer::{Gatherer, Known, PAST_CAPACITY, Read};
 pub(crate) use herald::Herald;
 pub(crate) use hot_roles::HotRoles;
 pub(crate) use meter::{Demand, Meter};

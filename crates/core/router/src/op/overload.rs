@@ -103,7 +103,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     Ok(false)
 }
 
-fn shed(run: &mut Run, cause: String) -> Failure {
+pub(super) fn shed(run: &mut Run, cause: String) -> Failure {
     run.cx.mark("router-sheds");
     run.counters.shed += 1;
     Failure::Refused { cause, retry_after: run.cx.rng.between(FIRST_WAIT * 6, FIRST_WAIT * 24) }

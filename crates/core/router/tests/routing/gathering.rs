@@ -190,3 +190,28 @@ fn a_large_result_is_copied_for_only_so_many_readers() {
     let busy = answers.iter().filter(|it| matches!(it.1, Response::Refused(Refusal::Busy { .. })));
     assert_eq!((answers.len(), busy.count()), (100, 68));
 }
+
+#[test]
+fn a_late_owner_gets_fewer_calls_and_the_rest_are_refused_once_that_has_lasted() {
+    let mut gatherer = Caller::warm(30, 3, 1);
+    gatherer.hear_of(Heat { interval_ms: 100, ..heat(128) }, Reach::Receiver);
+    gatherer.delay_ms = 200;
+    let mut batches = Vec::new();
+    for round in 0..60 {
+        (0..50)
+            .map(|it| 50 * round + it)
+            .for_each(|op| consign(&mut gatherer, op, "a", Some(&op.to_string())));
+        gatherer.wait(100);
+        let is_refused = |it: &(u64, Response)| matches!(it.1, Response::Refused(_));
+        let (refused, sent) =
+            (said(&mut gatherer).into_iter().filter(is_refused).count(), gatherer.drain());
+        sent.iter().for_each(|sent| gatherer.answer(sent, reply()));
+        batches.push((sent.len(), refused));
+    }
+    assert!(batches[..40].iter().all(|&(_, refused)| refused == 0), "{batches:?}");
+    assert!(batches[50..].iter().all(|&(sent, refused)| sent == 16 && refused > 0), "{batches:?}");
+
+    let (mut caller, sent) = turned_to_gatherer(4);
+    caller.answer(&sent, Response::Refused(Refusal::Busy { retry_after_ms: 1000 }));
+    assert!(matches!(caller.outcome(), Some(Err(operation::Failure::Refused { .. }))));
+}
