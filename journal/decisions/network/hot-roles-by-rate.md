@@ -49,6 +49,19 @@ Each row is that scenario, or `hot-owner.toml`, with the mends above it.
 | At ten times the rate the owner was marked down, and 83% of writes failed, nearly all in doubt | 23%, then 16% | The window follows the owner's lateness |
 | That window refused a failover's backlog | 0.5%, then 0 | It has a floor of 2,048 calls |
 
+## Live, on one machine
+
+`bench/hot_role.py` has 40 clients ask one role 2,500 times a second for 12 s, while each holder has a CPU quota. These are single runs on a busy machine. The old build is a release, and the new one is in the dev profile.
+
+| Quota, in cores | Build | Failed | Median; p99, ms | Cores that the three holders used |
+|---|---|---|---|---|
+| 0.1 | `8bcc9870` | 0 | 57; 119 | 0.099, 0.076, 0.073 |
+| 0.1 | This | 0 | 48; 235 | 0.089, 0.049, 0.045 |
+| 0.05 | `8bcc9870` | 0 | 168; 354 | 0.050, 0.049, 0.049 |
+| 0.05 | This | 0 | 108; 345 | 0.049, 0.037, 0.046 |
+
+The new p99 at 0.1 is the surge's two seconds, and is about 85 ms after them. **The rig does not show the collapse.** On loopback the sender pays for a packet, and 40 busy callers are the case that the old rule handled.
+
 ## What stands in the way
 
 - **A cold start.** Each client's first call goes straight to the owner. The worst second's p99 is 2.3 to 2.9 s in this model, whose waits are three times too long.
