@@ -5,7 +5,7 @@ At [full size](../../measurements/where-the-time-goes.md), nearly every failure 
 **The cause.** A tight window is what the fabric finishes in a round trip and 150 ms. If answers are 400 ms late whatever is sent, each step shrinks it again, down to two.
 A trial ends that: lateness that stays when the window has been halved is distance. But it was skipped whenever the hosts' delays added up to 15 ms, since then all callers must yield together. A robbed host's own delay is always more.
 
-**The mend.** The trial also runs when the caller's host has over twice the delay of the peers that answer. A caller that swamps its own host finds that the lateness falls, and is refused as before.
+**The mend.** The trial also runs when the caller's host has over twice the delay of the peers that answer, and theirs is at most 15 ms. A caller that swamps its own host finds that the lateness falls, and is refused as before.
 
 In the window's own model, a caller offers 18,000 requests in 60 s to a fabric with room for all. Its host adds a fixed time.
 
@@ -34,11 +34,21 @@ All ran in one cgroup with a period of 1 s, beside idle-priority loops that used
 
 **So we did refuse what could have been served.** The release build used 0.7 of the 1.3 cores that it had. With a period of 0.6 s and 45% of the time, neither the dev build nor `19a02d8` failed any.
 
-A standstill made the answers in flight late, and diluted the period's rate, so each one shrank the window. It is now left out of both. Leaving it out of the caller's window alone only moved the refusals, since the windows of bytes then shrank and chunks queued for a line that was empty. Parts that were in flight across a standstill now say nothing of their path.
+A standstill made the answers in flight late, and diluted the period's rate, so each one shrank the window. A trial left it out of both. Leaving it out of the caller's window alone only moved the refusals, since the windows of bytes then shrank and chunks queued for a line that was empty. Parts that were in flight across a standstill then said nothing of their path.
 
 The first version took any long gap between answers for a standstill. But a full window's answers come in bunches too, and a steady distance then went unlearnt. So the caller's own timer must also have been 100 ms late.
 The window's model first showed no collapse at all. It needs a round trip that is a good part of the running time: at 170 ms, 11,183 of 12,000 requests were refused before, and none after.
 
-The live runs had a flaw that the model found later. A gap counted only if operations had been in flight at the answer before it, so a caller that began a whole window after that answer still collapsed. Those now count too.
+The live runs had a flaw that the model found later. A gap counted only if operations had been in flight at the answer before it, so a caller that began a whole window after that answer still collapsed. Those then counted too.
 
-**Still open.** With a third of the time, 6% are still refused. Our guess is that a window lets the backlog out over several round trips, and the running time holds only two. The dev profile also takes a tenth more CPU than the release build. A flood on such a host is served later than before: the model's slowest request took 5 to 8 s, and not 2.
+**That trial was taken out again.** It is `3b25da81` and `6f96f69d`. Where clients share a saturated machine, their own waits are the load's doing, and look just like stolen time. On the scenario of `roles_on_a_saturated_machine_get_owners_in_time`, seeds 1 and 2:
+
+| Build | Longest without an owner, s | Answered within a second, of 24,300 |
+|---|---|---|
+| Before either mend | 13.5; 11.7 | 7,809; 8,551 |
+| The first mend, without its limit of 15 ms, as in the live runs | 23.2; 23.8 | 3,933; 3,348 |
+| And standstills left out | 50.4; 49.6 | 748; 415 |
+
+With the limit of 15 ms and no standstills, the test passes. A robbed caller whose peers have more delay than that gains nothing.
+
+**Still open.** A whole machine under a quota refuses what it has time for. The next thing to try is to believe in a standstill only if the timers before it were prompt, as a saturated machine's never are.

@@ -147,7 +147,6 @@ impl Flow {
             Arrival::AmongSmall(_) => true,
         };
         let sharers = if to.line() == FAR { self.sharers } else { 1 };
-        let is_telling = is_telling && sent >= self.woke;
         let (mut taken, path) = ((now - sent).saturating_sub(held), self.path(to));
         let base = path.baseline.update(now, sent, taken);
         if !is_telling {
@@ -278,7 +277,7 @@ impl Flow {
                 *until = until.map(|until| until.max(least));
                 if until.take_if(|until| *until <= now || is_old).is_some() {
                     account.in_flight[flight.stage as usize] -= flight.bytes;
-                    if flight.is_sure && is_blamed && flight.sent >= self.woke {
+                    if flight.is_sure && is_blamed {
                         account.window.on_timeout(now, flight.sent);
                     }
                 }

@@ -117,8 +117,6 @@ struct Path {
 pub struct Flow {
     /// How many peers share the least rate of background work on the site's line. At least 1.
     pub sharers: u32,
-    /// When this process last ran again after standing still. Earlier parts are late for that reason.
-    pub woke: Time,
     class: Class,
     unit: u64,
     /// For the local destinations, and for the far ones.
@@ -150,7 +148,6 @@ impl Flow {
         let (line_moved, review_at) = (Time(0), Time::NEVER);
         Flow {
             sharers: 1,
-            woke: Time(0),
             class,
             unit,
             lines: [line.clone(), line],

@@ -1,6 +1,7 @@
 //! What became of a caller's operations between two adjustments of its window.
 
 use super::Served;
+use selvedge_net::BUSY;
 use selvedge_types::{Duration, Time};
 
 /// A period lasts this long, and until so many operations have been served.
@@ -62,9 +63,10 @@ impl Period {
         self.delays / self.served
     }
 
-    /// Whether the caller's host had over twice the delay of those that answered.
+    /// Whether the caller's host had over twice the delay of those that answered, which had no queues.
     pub fn is_delay_own(&self) -> bool {
-        3 * self.own_delays > 2 * self.delays
+        let others = self.delays.saturating_sub(self.own_delays);
+        self.own_delays > 2 * others && others <= BUSY * self.served
     }
 
     /// Whether over a third of the peers that answered were mostly late. A hot one has its own bar.

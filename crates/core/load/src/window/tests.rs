@@ -34,9 +34,6 @@ struct Plant {
     extra_ms: u64,
     has_worked: bool,
     is_paused: bool,
-    /// For so much of each second, the callers and the peers all stand still.
-    stolen_ms: u64,
-    stepped_ms: u64,
     /// What one operation in eight takes besides, all of them at one peer.
     straggle_ms: u64,
     /// What the peers say that their frames wait.
@@ -55,13 +52,9 @@ impl Plant {
     fn step(&mut self, rates: [u64; 2]) {
         self.now_ms += 1;
         let (ms, now) = (self.now_ms, Time(self.now_ms * 1_000_000));
-        if ms % 1000 < self.stolen_ms {
-            return;
-        }
-        let last = core::mem::replace(&mut self.stepped_ms, ms);
-        self.callers.iter_mut().for_each(|it| _ = it.window.on_timer(now, Time(last * 1_000_000)));
-        let due = (last + 1..=ms).flat_map(|at| self.answers.remove(&at).unwrap_or_default());
-        for (place, (who, offered, ticket)) in (0..).zip(Vec::from_iter(due)) {
+        for (place, (who, offered, ticket)) in
+            (0..).zip(self.answers.remove(&ms).unwrap_or_default())
+        {
             let (caller, by) = (&mut self.callers[who], PeerId(ms as u32 + place));
             let by = if self.straggle_ms > 0 && offered % 8 == 0 { PeerId(0) } else { by };
             let (round_trip, has_worked) = (Duration::from_millis(ROUND_TRIP_MS), self.has_worked);
@@ -76,7 +69,7 @@ impl Plant {
         for (who, Caller { window, lobby, unfinished, tally }) in
             self.callers.iter_mut().enumerate()
         {
-            for _ in last * rates[who] / 1000..ms * rates[who] / 1000 {
+            for _ in (ms - 1) * rates[who] / 1000..ms * rates[who] / 1000 {
                 *unfinished += 1;
                 window.on_offered();
                 lobby.push(now, ms, window.is_tight() && *unfinished > 128);
@@ -204,17 +197,4 @@ fn a_caller_that_swamps_its_own_host_is_still_refused() {
     plant.run(5, [4000; 2]);
     let [a, b] = plant.run(60, [4000; 2]);
     assert!(a.served + b.served > 119_000 && a.slowest_ms.max(b.slowest_ms) < 500, "{a:?} {b:?}");
-}
-
-#[test]
-fn hosts_that_stand_still_for_most_of_each_second_serve_what_they_can() {
-    for (stolen_ms, rate) in [(400, 400), (670, 200), (800, 160), (670, 2000)] {
-        let mut plant = Plant { delay_ms: 60, extra_ms: 120, ..Plant::default() };
-        plant.run(2, [rate.min(500); 2]);
-        plant.stolen_ms = stolen_ms;
-        let [a, b] = plant.run(60, [rate; 2]);
-        let most = 60 * (2 * rate).min(CAPACITY as u64 * (1000 - stolen_ms));
-        assert!(a.served + b.served > most * 9 / 10, "{stolen_ms} ms, {rate}: {a:?} of {most}");
-        assert!(rate == 2000 || a.refused + b.refused == 0, "{stolen_ms} ms, {rate}: {a:?}");
-    }
 }
