@@ -31,6 +31,9 @@ async fn changes(fabric: &Fabric) -> Vec<Change> {
     let hash = fabric.ask("POST /v1/files", "").await.json()["hash"].take();
     let pin = fabric.ask("PUT /v1/pins/maps", "").await.json()["id"].to_string();
     fabric.ask("POST /v1/datasets/obs", tar_of("Sunday")).await;
+    // A tag would keep a version of `obs` from being retired.
+    fabric.ask("POST /v1/datasets/tagged", tar_of("Sunday")).await;
+    assert_eq!(fabric.ask("PUT /v1/datasets/tagged/tags/old?version=1", "").await.status, 200);
     let draft = fabric.ask("POST /v1/datasets/obs/draft", tar_of("drafted")).await.body;
     let document = fabric.ask("GET /v1/openapi.json", "").await.json();
     let mut all = Vec::new();
@@ -47,6 +50,7 @@ async fn changes(fabric: &Fabric) -> Vec<Change> {
                 "publishDataset" | "draftDataset" => ("?keep=1", tar_of("Monday")),
                 "commitDataset" => ("", draft.clone()),
                 "setDataset" => ("?public=true", "".into()),
+                "tagVersion" => ("?version=1", "".into()),
                 "declareRoles" => ("", r#"{"count":20}"#.into()),
                 _ => ("", "".into()),
             };
@@ -59,7 +63,8 @@ async fn changes(fabric: &Fabric) -> Vec<Change> {
                     "name" => vec![if path.contains("/peers/") { "c" } else { "a" }],
                     "method" => METHODS.into(),
                     "kind" => vec!["list"],
-                    "dataset" => vec!["obs"],
+                    "dataset" => vec![if path.contains("/tags/") { "tagged" } else { "obs" }],
+                    "tag" => vec![if method == "put" { "new" } else { "old" }],
                     "version" => vec!["1"],
                     _ => {
                         let all = parameter["schema"]["enum"].as_array().expect(name);
@@ -105,6 +110,8 @@ async fn change_later(fabric: &Fabric, day: &str) -> Vec<Value> {
         ("POST /v1/roles/list/a/$resume", "".into()),
         ("POST /v1/roles/list/a/append", r#"{"value":2}"#.into()),
         ("POST /v1/datasets/obs?public=false", tar_of(day)),
+        ("PUT /v1/datasets/tagged/tags/old?version=1", "".into()),
+        ("DELETE /v1/datasets/tagged/tags/new", "".into()),
         ("PUT /v1/roles/list", r#"{"count":30}"#.into()),
         ("POST /v1/peers/c/undrain", "".into()),
     ] {
@@ -119,6 +126,7 @@ async fn state(fabric: &Fabric) -> Vec<Value> {
     for (line, part) in [
         ("POST /v1/roles/list/a/read", "/length"),
         ("GET /v1/datasets/obs", "/revision"),
+        ("GET /v1/datasets/tagged/tags", "/tags"),
         ("GET /v1/pins", "/pins"),
         ("GET /v1/roles?kind=list", "/total"),
         ("GET /v1/peers", "/peers/2/draining"),
@@ -178,6 +186,28 @@ async fn no_change_that_is_repeated_under_its_key_undoes_a_later_one() {
         let second = change.send(&fabric, &[&key, &fabric.stamp().await]).await;
         assert_eq!(second.status, first.status, "{}", change.line);
         assert_eq!(state(&fabric).await, before, "{}", change.line);
+    }
+}
+
+#[tokio::test]
+async fn a_tags_change_that_finds_its_work_done_ends_an_earlier_one() {
+    let fabric = Fabric::start().await;
+    fabric.ask("POST /v1/datasets/obs", tar_of("Sunday")).await;
+    let [put, delete] =
+        ["PUT /v1/datasets/obs/tags/v?version=1&", "DELETE /v1/datasets/obs/tags/v?"];
+    let writer = fabric.bearer(Access::Write);
+    let get = async |line, part| fabric.ask(line, "").await.json()[part].take();
+    let revision = async || get("GET /v1/datasets/obs", "revision").await;
+    let send = async |line: &str, revision: &Value| {
+        fabric.send(&format!("{line}revision={revision}"), &[&writer], "").await.status
+    };
+    for (held, later) in [(put, delete), (delete, put)] {
+        assert_eq!(send(later, &revision().await).await, 200);
+        let (old, tags) = (revision().await, get("GET /v1/datasets/obs/tags", "tags").await);
+        assert_eq!(send(later, &old).await, 200);
+        assert_eq!(send(held, &old).await, 412, "{held}");
+        assert_eq!(send(later, &old).await, 200, "a repeat changes nothing");
+        assert_eq!(get("GET /v1/datasets/obs/tags", "tags").await, tags);
     }
 }
 

@@ -10,7 +10,8 @@ pub(super) fn first_of(cx: &Context, name: &str, number: u64) -> Result<Option<S
     Ok(TAGGED.under(cx, &(name.into(), number)).next().transpose()?.map(|((_, tag), ())| tag))
 }
 
-/// Gives `tag` to a version, or with `None` removes it. What is so already is left so.
+/// Gives `tag` to a version, or with `None` removes it. An outdated change succeeds only if it would
+/// change nothing.
 pub(super) fn set(
     cx: &mut Context,
     name: String,
@@ -21,7 +22,15 @@ pub(super) fn set(
     crate::address::check_tag(&tag)?;
     let key = (name.clone(), tag.clone());
     match (TAGS.get(cx, &key)?, number) {
-        (old, new) if old == new => return Ok(()),
+        (old, new) if old == new => {
+            // It counts all the same, or its opposite could still come late and undo it.
+            if let Some(mut record) = DATASETS.get(cx, &name)?
+                && basis::check_age(cx, basis).and_then(|()| record.revise(cx, basis)).is_ok()
+            {
+                DATASETS.insert(cx, &name, &record);
+            }
+            return Ok(());
+        }
         (Some(old), _) => {
             ensure!(number.is_none(), "{tag} names {name}@{old} already; untag it first");
             TAGS.remove(cx, &key);
