@@ -104,7 +104,7 @@ fn retired_versions_give_their_space_back_and_bad_input_publishes_nothing() {
         ("publish obs tree --keep 0", "--keep"),
         ("retire obs", "name one whole version"),
         ("set obs", "--public"),
-        ("ls obs@new", "a number or `latest`"),
+        ("ls obs@+1", "a number or `latest`"),
     ] {
         assert_refused(fabric.command(&["dataset"]).args(line.split(' ')), cause);
     }
@@ -114,6 +114,9 @@ fn retired_versions_give_their_space_back_and_bad_input_publishes_nothing() {
         let output = fabric.command(&["dataset"]).args(line.split(' ')).output().unwrap();
         assert_eq!(output.status.code(), Some(1), "{line}");
     }
+    let untagged = fabric.run(&["dataset", "ls", "obs@new"]);
+    assert_eq!(untagged.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&untagged.stderr).contains("obs has no tag new"));
     let (folder, file) = (fabric.path("tree"), fabric.path("tree/data"));
     let changed = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let change = move |_| fs::write(&file, "shorter").unwrap();
