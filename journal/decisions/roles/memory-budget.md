@@ -15,4 +15,4 @@ Slots are not placed by memory, so a peer [stops copying roles](../../bugs/roles
 
 ## The rules in detail
 
-- A peer's copies of roles may take two fifths of [its memory](../../../docs/deploy.md#one-peer-at-a-time-under-systemd). At seven eighths of that on any of its holders, a role that is new or has over a thousandth of the budget can't grow, and at the whole budget no role can. Such calls get 503, which names the holder, and such messages and timers wait. Reads, shrinking and deletion go on. Copies that a peer takes over with a slot are refused only at twice the budget, so leave room for a failed peer's share.
+- A peer's copies of roles may take two fifths of [its memory](../../../docs/deploy.md#a-peers-options). At seven eighths of that on any of its holders, a role that is new or has over a thousandth of the budget can't grow, and at the whole budget no role can. Such calls get 503, which names the holder, and such messages and timers wait. Reads, shrinking and deletion go on. Copies that a peer takes over with a slot are refused only at twice the budget, so leave room for a failed peer's share.
