@@ -518,17 +518,15 @@ def test_a_mirror_of_all_datasets_keeps_those_whose_catalog_is_away(fabric: Fabr
     assert len(set(homes.values())) > 1
     for name in homes:
         client.datasets.publish(name, {"file": b"1"}, public=True)
-    sync = [
-        "wget",
-        "-qrN",
-        "-np",
-        "-nH",
-        "--cut-dirs=1",
-        "-Rindex*",
-        "-Pcopy",
-        f"{fabric.url(0)}/d/",
-    ]
+    url = f"{fabric.url(0)}/d/"
+    sync = ["wget", "-qrN", "-np", "-nH", "--cut-dirs=1", "-Rindex*", "-Pcopy", url]
     run(*sync)
     client.suspend(f"dataset-catalog/{homes['a']}")
+    # wget deletes nothing. A mirror that does would delete whatever a list leaves out.
+    for accepted in ["*/*", "text/html,*/*"]:
+        listed = urllib3.request(
+            "GET", url, headers={"Accept": accepted}, timeout=LIMIT_S, retries=False
+        )
+        assert listed.status == 503, listed.data
     assert subprocess.run(sync, check=False, timeout=LIMIT_S).returncode
     assert contents(Path("copy")) == {f"{name}/1/file": b"1" for name in homes}
