@@ -26,7 +26,8 @@ pub async fn find(
         return Err(use_number(&dataset));
     }
     // A tag can be moved too, and 404 would pass for a part that was never written.
-    if let (None, Ok(tagged)) = (number, Reference::new(bucket, &String::from_utf8_lossy(top), b""))
+    if let Ok(tagged) = Reference::new(bucket, &String::from_utf8_lossy(top), b"")
+        && tagged.has_tag()
     {
         match datasets.locate(tagged).await {
             Ok(Address { version: Some(number), .. }) => {
