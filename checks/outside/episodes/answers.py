@@ -2,6 +2,7 @@
 
 import json
 import socket
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -209,6 +210,29 @@ def _dropped_pin(on: Stage) -> None:
             on.probes.recover(at_least_s=1)
 
 
+def _crowd(on: Stage, role: str, owner: int) -> None:
+    """Every peer reads a role, without waiting for answers, and its owner falls behind."""
+    with ExitStack() as stack:
+        hosts = [on.fabric.hosts[peer] for peer in on.peers] * 10
+        links = [
+            stack.enter_context(socket.create_connection((h.front, h.http), 30)) for h in hosts
+        ]
+        head = f"Authorization: Bearer {on.fabric.token}\r\nContent-Length: 2\r\n"
+        start = time.monotonic()
+        for n, (host, link) in enumerate(list(zip(hosts, links, strict=True)) * 10):
+            time.sleep(max(start + n / 1000 - time.monotonic(), 0))
+            line = f"POST /v1/roles/{role}/read HTTP/1.1\r\nHost: {host.front}\r\n"
+            link.sendall(f"{line}{head}\r\n{{}}".encode())
+            if n in (100, 150):
+                (on.fabric.pause if n == 100 else on.fabric.resume)(owner)
+
+
+def _gathered(on: Stage, peers: list[int]) -> Counter[int]:
+    """Returns how many requests each has taken as a gatherer."""
+    look = on.probes.client.look
+    return Counter({it: look(it, "status").get("counters", {}).get("gathered", 0) for it in peers})
+
+
 def _passed_call(on: Stage) -> None:
     """A gatherer holds the answer to a call of a series while the series moves on."""
 
@@ -216,20 +240,32 @@ def _passed_call(on: Stage) -> None:
         with closing(Client(on.fabric, on.history, patience)) as client:
             client.append(peer, role, f"{SERIES}{name}:{number}", keyed=True)
 
-    for role in on.fabric.roles * 2:
-        owner, gateway, third = on.probes.holders(on.peers[0], f"roles/{role}")
-        [gatherer], name = on.others(owner, gateway, third), on.rng.randbytes(8).hex()
-        append(gateway, role, f"{name}-first", 1)
-        with ThreadPoolExecutor(16) as pool:
-            # Calls that go unanswered make the gateway turn to a gatherer.
-            on.fabric.pause(owner)
-            calls = []
+    def find_gatherer(role: str, owner: int, gateway: int) -> int:
+        found: list[int] = []
+
+        def is_hot() -> bool:
+            _crowd(on, role, owner)
+            before, name = _gathered(on, on.peers), on.rng.randbytes(8).hex()
             for n in range(12):
-                calls.append(pool.submit(append, gateway, role, f"{name}-{n}", 1))
-                on.sleep(0.05, 0.05)
+                append(gateway, role, f"{name}-{n}", 1)
+            taken = (_gathered(on, on.peers) - before).most_common(1)
+            on.fabric.note(f"the busiest gatherer of {role}: {taken}")
+            found.extend(peer for peer, count in taken if count >= 12)
+            return bool(found)
+
+        on.until(f"{role} had a gatherer", is_hot)
+        return found[0]
+
+    reached = 0
+    for role in on.fabric.roles * 2:
+        owner, gateway, _ = on.probes.holders(on.peers[0], f"roles/{role}")
+        gatherer, name = find_gatherer(role, owner, gateway), on.rng.randbytes(8).hex()
+        before = _gathered(on, [gatherer])
+        with ThreadPoolExecutor(16) as pool:
+            on.fabric.pause(owner)
             append(gateway, role, name, 1, 0.1)
             on.fabric.pause(gatherer)
-            calls.append(pool.submit(append, gateway, role, f"{name}-last", 1))
+            calls = [pool.submit(append, gateway, role, f"{name}-last", 1)]
             on.sleep(0.03, 0.03)
             on.fabric.resume(owner)
             on.sleep(0.02, 0.02)
@@ -239,7 +275,11 @@ def _passed_call(on: Stage) -> None:
             on.fabric.resume(gatherer)
         for call in calls:
             call.result()
+        taken = (_gathered(on, [gatherer]) - before).total()
+        on.fabric.note(f"gatherer {gatherer} took {taken} calls")
+        reached += taken >= 3
         on.sleep(1, 1)
+    on.expect(reached > 0, "no gatherer took a call, the next one and its repeat")
 
 
 def _uncommitted_suspension(on: Stage) -> None:
@@ -269,6 +309,7 @@ AIMED: dict[str, Aimed] = {
     "read-by-a-role": Aimed(_read_by_a_role, peers=3, slots=64, needs="couriers"),
     "lent-chunk": Aimed(_lent_chunk, peers=5, slots=64, needs="couriers"),
     "dropped-pin": Aimed(_dropped_pin, peers=7),
-    "passed-call": Aimed(_passed_call, peers=4, slots=256),
+    # It takes over 16 callers to make a role hot.
+    "passed-call": Aimed(_passed_call, peers=24, slots=256),
     "uncommitted-suspension": Aimed(_uncommitted_suspension, peers=3, slots=64),
 }
