@@ -26,6 +26,10 @@ pub trait Placement {
     fn down(&self) -> BTreeSet<usize> {
         BTreeSet::new()
     }
+    /// The members that are revoked.
+    fn revoked(&self) -> BTreeSet<usize> {
+        BTreeSet::new()
+    }
     /// The slots that were refilled while two holders were away, ascending.
     fn incomplete(&self) -> Vec<SlotId> {
         Vec::new()
@@ -65,6 +69,11 @@ impl Placement for View {
         down.filter_map(|(_, member)| peer_index(&member.name)).collect()
     }
 
+    fn revoked(&self) -> BTreeSet<usize> {
+        let revoked = self.members().filter(|(_, member)| member.is_revoked());
+        revoked.filter_map(|(_, member)| peer_index(&member.name)).collect()
+    }
+
     fn incomplete(&self) -> Vec<SlotId> {
         self.unusual_slots().filter(|&slot| !self.slot(slot).missing.is_empty()).collect()
     }
@@ -89,6 +98,8 @@ pub struct PlacementLog {
     up: BTreeMap<usize, Time>,
     /// Each peer that was marked down, with when it had come up, and when it went down.
     pub(crate) downs: Vec<(usize, Time, Time)>,
+    /// The peers that a view has revoked. An order that was refused revokes nobody.
+    pub(crate) revoked: BTreeSet<usize>,
     /// That of the newest view.
     pub(crate) roster: Vec<(usize, ViewVersion)>,
     /// Those of the newest view.
@@ -99,6 +110,7 @@ impl PlacementLog {
     /// Notes the holders in a view that was first seen `at`. Views must come in order.
     pub fn record(&mut self, at: Time, view: &dyn Placement) {
         (self.roster, self.incomplete) = (view.roster(), view.incomplete());
+        self.revoked.extend(view.revoked());
         let down = view.down();
         for &(peer, _) in &self.roster {
             match down.contains(&peer) {

@@ -1,18 +1,9 @@
-# Excuses that were wider than their reasons
+# Two excuses were wider than their reasons
 
-Each was added to the simulator after a failing run.
+A review of the checkers found both by reading. No run is known to have needed either.
 
-| Excuse | Now |
-|---|---|
-| One peer that can dial no bridge made the whole fabric unconnected | Only that peer is excused. |
-| One body a minute stretched recovery to 1,800 s | It takes 1 MiB a minute. |
-| A failing holder excused any incomplete slot | Only while a member wants a body. Then the wait is needed: the disk may have the only copy. |
-| A fenced write's answer after its slot moved | Removed. |
-| Verdicts by probe were unchecked with any network, and excuses never ended | Checked at up to 2% loss and bursts of 100 ms. A `lossy` fault excuses from over 1%. Excuses end after 30 s of quiet, which showed [a bug](../views/convictions-that-waited-in-a-paused-peer.md). |
-| An exit on a dead disk | Removed. |
-| Every process was given a seed that answers | Only clients, joiners and empty disks are, or all once an address has changed. |
-| No restart at a new address beside a loss; no network over 200 ms or 1 MB/s; drift of 1% at most | All are drawn, with drift up to 6%. |
+**One sleeper counted.** A replaced holder that was frozen [goes on acknowledging as it wakes](../../reviews/three-fresh-seeds-were-traced.md#9612670-61-writes-could-not-be-read), so its loss may excuse an unreadable chunk. But one such holder can't complete a write. With one lost present holder it made two, which would have excused a real loss. Sleepers now count only where two of one set of holders woke.
 
-Two stay. A process whose clocks all stood still can't know that its verdict on health is old. And a stranger can't dial a fabric that is wholly behind NAT.
+**A refused revocation counted.** A revoked peer hands nothing over, so it is taken for lost. The checkers learned that from the list of faults, which has the order whether or not the fabric took it. It is refused while the peer may have an only copy, and such a peer goes on serving. They now learn it from the views.
 
-`lanternway-shared-hosts.toml` still has hosts that are cheaper than [those measured at sixty sites](../../measurements/full-size-on-an-ordinary-internet.md), so its passing says nothing of that run.
+`replaced_holders_that_wake_excuse_a_write_only_in_pairs` and `a_revocation_that_was_refused_excuses_nothing` have a history on each side of each rule.

@@ -30,7 +30,11 @@ impl Case<'_> {
                 })
             });
             Past {
-                doubted: restarted_near_a_loss(topology, timeline),
+                doubted: restarted_near_a_loss(
+                    topology,
+                    timeline,
+                    &self.evidence.placements.revoked,
+                ),
                 out: Spans::track(topology, timeline, is_out),
                 writes: writes.collect(),
             }
@@ -44,7 +48,7 @@ impl Case<'_> {
             self.conditions.peers[peer].process == Process::Leaving
                 && (!is_listed(peer)
                     || self.conditions.is_leaving_in_reach(peer)
-                        && !self.conditions.peers[peer].revoked)
+                        && !self.evidence.placements.revoked.contains(&peer))
         };
         let is_lost = |&peer: &usize| {
             self.conditions.peers.get(peer).is_some_and(|machine| {
@@ -86,14 +90,15 @@ impl Case<'_> {
         let began_alone = history().next().is_some_and(|(.., holders)| holders.len() == 1);
         let seconds = placements.seconds(slot).filter(|_| began_alone);
         let readable = self.conditions.connected_unless(|it| it.impairment.stops_reads());
-        // No time passes for one that is frozen.
+        // No time passes for one that is frozen. But it takes two to acknowledge a write.
         let sleepers = placements.history(slot).flat_map(|(_, to, holders)| {
             let was_frozen_since = move |&peer: &usize| {
                 let mut woken =
                     self.freezes_of(peer).filter(|it| (since..=acknowledged).contains(&it.1));
                 woken.any(|(from, _)| to > before(from, minority::WINDOW))
             };
-            holders.into_iter().filter(was_frozen_since)
+            let woken = Vec::from_iter(holders.into_iter().filter(was_frozen_since));
+            if woken.len() >= 2 { woken } else { Vec::new() }
         });
         let lost =
             self.lost(history().flat_map(|(.., holders)| holders).chain(sleepers), &readable);

@@ -12,7 +12,12 @@ use selvedge_types::Time;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The peers that restarted with no [`SETTLE`] of quiet between that and some peer's loss.
-pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) -> BTreeSet<usize> {
+/// The `revoked` are lost too, since they hand nothing over.
+pub(crate) fn restarted_near_a_loss(
+    topology: &Topology,
+    timeline: &Timeline,
+    revoked: &BTreeSet<usize>,
+) -> BTreeSet<usize> {
     let faults = timeline.iter().filter(|(_, action)| action.is_fault());
     let mut troubles: Vec<_> = faults.map(|&(at, _)| (at, at + SETTLE)).collect();
     let (mut losses, mut last) = (Vec::new(), Conditions::new(topology));
@@ -43,7 +48,7 @@ pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) ->
         let gone_at = gone_at.filter(|&to| to != Time::NEVER);
         losses.extend(
             gone_at
-                .filter(|_| last.peers[peer].revoked || !last.is_leaving_in_reach(peer))
+                .filter(|_| revoked.contains(&peer) || !last.is_leaving_in_reach(peer))
                 .map(|at| (at, at + SETTLE)),
         );
     }
@@ -77,7 +82,7 @@ mod tests {
         let mut timeline =
             vec![(at(restart), Action::Kill(1)), (at(restart + 1), start), (at(100), loss)];
         timeline.sort_by_key(|(at, _)| *at);
-        restarted_near_a_loss(workload.topology(), &timeline).contains(&1)
+        restarted_near_a_loss(workload.topology(), &timeline, &BTreeSet::new()).contains(&1)
     }
 
     #[test]

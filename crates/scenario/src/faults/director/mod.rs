@@ -195,8 +195,8 @@ impl Director {
     }
 
     /// The peers that restarted so near to a loss that their slots may rightly wait.
-    pub fn doubted_peers(&self) -> BTreeSet<usize> {
-        super::restarted_near_a_loss(self.workload.topology(), &self.timeline)
+    pub fn doubted_peers(&self, placements: &crate::PlacementLog) -> BTreeSet<usize> {
+        super::restarted_near_a_loss(self.workload.topology(), &self.timeline, &placements.revoked)
     }
 
     /// What has been ordered so far.
