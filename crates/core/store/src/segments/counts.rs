@@ -3,7 +3,7 @@
 use super::cells::Cells;
 use super::format::{Listed, OVERHEAD, cost_of_pins};
 use super::index::{Entry, LabelId, Labels};
-use super::span::word;
+use super::span::{Span, word};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use selvedge_types::{Hash, SlotId, Table};
@@ -217,6 +217,10 @@ impl Counts {
     pub fn adopt(&mut self, Recount { tally, used, .. }: Recount) {
         assert!(used.iter().all(|(number, it)| it.0 == 0 || self.segments.contains_key(number)));
         self.filled.extend(core::mem::replace(&mut self.tally, tally).wanted.into_keys());
+        // The recount has cells of its own, with none of the splits made since it began.
+        let cells = self.tally.cells.of(Span::ALL);
+        self.large_cells =
+            cells.filter(|it| it.1.names() > self.cell_names).map(|it| it.0.first).collect();
         for (number, segment) in &mut self.segments {
             (segment.names, segment.live) = used.get(number).copied().unwrap_or_default();
         }
@@ -240,5 +244,37 @@ impl Counts {
         2 * (self.dead as usize * size_of::<Fingerprint>()
             + self.segments.len() * size_of::<Segment>())
             + self.tally.cells.memory()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::format::Place;
+    use super::*;
+
+    #[test]
+    fn the_cells_to_split_are_those_of_the_adopted_recount() {
+        let tuning = crate::IndexTuning { cell_names: 3, ..Default::default() };
+        let (mut counts, labels) = (Counts::new(1, &tuning), Labels::default());
+        let place = Place { segment: 0, body: None };
+        let entry = |byte| Entry::new(Hash([byte; 32]), place, LabelId::UNPINNED, false);
+        let early = [0x10, 0x20, 0x30, 0x40].map(entry);
+        early.iter().for_each(|it| counts.count(it, &labels, 1));
+        let mut recount = Recount::beside(&counts.tally);
+        for it in &early {
+            recount.count(it, &labels, 1);
+        }
+        counts.recount = Some(Recount { next: None, ..recount });
+
+        // Before the recount is adopted, the only cell is split, and a part of it grows large.
+        let whole = counts.tally.cells.span(counts.large_cells.pop_first().unwrap());
+        counts.tally.cells.split(whole, &early, &labels, tuning.cell_names);
+        [0x81, 0x82, 0x83, 0x84].map(entry).iter().for_each(|it| counts.count(it, &labels, 1));
+        assert!(counts.large_cells.first().is_some_and(|&first| first != whole.first));
+
+        let recount = counts.recount.take().unwrap();
+        counts.adopt(recount);
+        let due = counts.large_cells.iter().map(|&first| counts.tally.cells.span(first));
+        assert_eq!(Vec::from_iter(due), [whole]);
     }
 }
