@@ -84,3 +84,7 @@ Traffic crossed tunnels that use the machines' own cores, and processors differ 
 ## The next question, written before the machines were started
 
 Hot roles are now found by their rate, robbed hosts shed trunks and roles, a returned site's links keep their large packets, and clients cache chunks. Each was built on the first table, and shown only in a model that has promised success before. Does the full size hold now, and where does its time go?
+
+**There is no answer yet.** On 500 fresh machines, `f9a35029` [could not found the fabric](../bugs/views/a-first-view-outgrew-a-request.md), so no request was sent. The build had been tried only through `run`, which founds a fabric another way. Found the real plan's size on one machine before renting any.
+
+[A review](../reviews/changed-tests-since-8bcc9870.md) found the changed rig sound, but kinder to site 0 than the old one, so its figures don't compare with earlier ones.

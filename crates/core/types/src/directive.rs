@@ -27,6 +27,16 @@ pub enum Directive {
     Found { id: u64, view: Bytes },
 }
 
+impl Directive {
+    /// The most that a first view may take. That of 4,000 peers takes 1.2 MB.
+    pub const MAX_VIEW_BYTES: usize = crate::MAX_CHUNK_BYTES;
+
+    /// The size of the view that it carries, if any.
+    pub fn view_bytes(&self) -> usize {
+        if let Directive::Found { view, .. } = self { view.len() } else { 0 }
+    }
+}
+
 /// A process that has neither a view nor data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founder {

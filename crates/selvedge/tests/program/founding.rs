@@ -18,10 +18,14 @@ struct Hosts {
 impl Hosts {
     /// Each test has its own `subnet`.
     fn plan(subnet: u8, count: u8) -> Hosts {
+        Hosts::plan_slots(subnet, count, 16)
+    }
+
+    fn plan_slots(subnet: u8, count: u8, slots: u32) -> Hosts {
         let addresses =
             Vec::from_iter((1..=count).map(|n| support::free_address([127, 79, subnet, n])));
         let each = addresses.iter().enumerate().map(|(n, at)| format!(" --host h{n},s{n},{at}"));
-        let line = format!("init --dir f --slots 16 --roles 1{}", String::from_iter(each));
+        let line = format!("init --dir f --slots {slots} --roles 1{}", String::from_iter(each));
         let peers = addresses.iter().map(|_| None).collect();
         let hosts = Hosts { home: tempfile::tempdir().unwrap(), addresses, peers };
         hosts.succeed(&line);
@@ -187,4 +191,13 @@ fn a_folder_without_a_plan_says_what_to_do() {
     let hosts = Hosts::plan(4, 1);
     fs::remove_file(hosts.path("f/founding.plan")).unwrap();
     support::assert_refused(&mut hosts.command("found --dir f"), "run `selvedge init` again");
+}
+
+/// That of 4,000 peers is as large.
+#[test]
+fn a_first_view_may_be_larger_than_an_argument() {
+    let mut hosts = Hosts::plan_slots(40, 3, 180_000);
+    assert!(fs::metadata(hosts.path("f/founding.plan")).unwrap().len() > (1 << 20) + (8 << 10));
+    hosts.install(0..3);
+    hosts.succeed("found --dir f --wait 120s");
 }

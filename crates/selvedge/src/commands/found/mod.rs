@@ -56,7 +56,16 @@ pub fn run(Args { dir, seeds, wait }: Args, _: &Program) -> Result<ExitCode> {
         let founders = Founders { client, addresses: [addresses, seeds].concat(), wait };
         let (id, view) = match recorded {
             Some(order) => order,
-            None => papers.save_order(random(), &founders.meet(&plan).await?)?,
+            None => {
+                let view = founders.meet(&plan).await?;
+                let (size, most) = (view.snapshot().len(), Directive::MAX_VIEW_BYTES);
+                ensure!(
+                    size <= most,
+                    "a first view has at most {most} bytes, not {size}. Give `init` fewer slots, or \
+                     fewer peers and add the rest later"
+                );
+                papers.save_order(random(), &view)?
+            }
         };
         founders.tell(id, &view, &papers).await.map(|()| view)
     });
