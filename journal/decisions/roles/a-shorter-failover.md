@@ -1,4 +1,7 @@
-# A lost site's roles wait 0.8 s, not 0.9
+# A failover of 0.8 s was built, and taken back
+
+**It is not in the product.** `77355f68` has it. With it and `bf42f701`, roles on a saturated machine waited 16.5 s in the mean over 24 seeds, where the test allows 16, and [a flood on thin lines](../../bugs/network/thin-lines-passed-for-busy-hosts.md) cleared late on one seed.
+Both tests pass once the two commits are reverted. They were not tried apart, and the margins are small, so either result may be only a shifted schedule. A guess is that unasked seals cost a saturated machine more than they save. Measure that on many seeds before bringing it back.
 
 ## The problem
 
