@@ -214,3 +214,31 @@ fn a_refilled_slot_does_without_a_survivor_that_cannot_list_its_names() {
         assert!(report.violations.is_empty(), "seed {seed}: {report}");
     });
 }
+
+/// About one seed in twelve shows it.
+#[test]
+#[should_panic(expected = "the intact copy stays out")]
+fn known_issue_an_intact_copy_is_taken_for_a_fork_after_a_damaged_start() {
+    let scenario = "
+        name = 'old-copy-after-a-damaged-start'
+        duration = '20s'
+        fabric = { peers = 5, sites = 1, roles = 8, slots = 8, grace = '500ms' }
+        load = { rate = 30.0, preload_chunks = 8, chunk_sizes = { 4KiB = 1.0 }, mix = { chunk_get = 1.0, chunk_put = 4.0, role_write = 3.0 } }
+        fault = [
+            { at = '2s', kind = 'kill', who = 'peer:0', lasts = '6s' },
+            { at = '2s', kind = 'kill', who = 'peer:1', lasts = '6s' },
+            { at = '2s', kind = 'kill', who = 'peer:2', lasts = '6s' },
+            { at = '2s 300ms', kind = 'old_disk', who = 'peer:3', lasts = '300ms' },
+            { at = '4s', kind = 'lose_files', who = 'peer:3', amount = '1%' },
+            { at = '5s', kind = 'power_loss', who = 'peer:3', lasts = '100ms' },
+            { at = '5s', kind = 'power_loss', who = 'peer:4', lasts = '100ms' },
+            { at = '14s', kind = 'old_disk', who = 'peer:3', lasts = '1s' },
+        ]
+    ";
+    crate::support::each_seed(1..200, |seed| {
+        let report = stock().run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
+        let is_behind = |it: &selvedge_sim::Violation| it.detail.contains("peer-3 holds view");
+        assert!(!report.violations.iter().any(is_behind), "the intact copy stays out");
+        assert!(report.ok, "{report}");
+    });
+}
