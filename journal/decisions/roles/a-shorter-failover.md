@@ -1,7 +1,8 @@
 # A failover of 0.8 s was built, and taken back
 
 **It is not in the product.** `77355f68` has it. With it and `bf42f701`, roles on a saturated machine waited 16.5 s in the mean over 24 seeds, where the test allows 16, and [a flood on thin lines](../../bugs/network/thin-lines-passed-for-busy-hosts.md) cleared late on one seed.
-Both tests pass once the two commits are reverted. They were not tried apart, and the margins are small, so either result may be only a shifted schedule. A guess is that unasked seals cost a saturated machine more than they save. Measure that on many seeds before bringing it back.
+Both tests pass once the two commits are reverted, but **that is probably only a shifted schedule.** The first guess was that unasked seals cost a saturated machine more than they save. Later, 24 seeds of that scenario averaged 13.8 s on `8bcc9870`, and 15.9 s on `f97a3c99`, which has neither commit.
+Taking `&& !self.is_delay_own` out of the caller's window gave 15.0 s where the test had 16.5. That rule is what keeps [a robbed host from refusing its own requests](../../bugs/network/a-robbed-host-refused-its-own-requests.md), so it stays, and the slower failover is a known issue. Mend that, and then try these two again on many seeds.
 
 ## The problem
 
