@@ -89,6 +89,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Roles
 
+- [A failover of 0.8 s was built, and taken back](decisions/roles/a-shorter-failover.md)
 - [A turn writes only the record that it has seen](decisions/roles/a-turn-writes-only-the-record-that-it-has-seen.md)
 - [Compacting a role in parts](decisions/roles/compacting-in-parts.md)
 - [Copying a large, busy role over a thin line](decisions/roles/copying-roles.md)
@@ -172,12 +173,14 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Headroom: 10,000 peers and a million roles](measurements/headroom.md)
 - [Why proofs lapsed on 1,000 machines](measurements/lapsed-proofs.md)
 - [Going from one machine to 1,000](measurements/many-machines.md)
+- [What one command costs](measurements/one-command.md)
 - [4,000 processes on one machine](measurements/one-machine.md)
 - [Pauses and a cut, on a model of one-core hosts](measurements/pauses-and-cuts-on-one-core-hosts.md)
 - [Upkeep that wakes nobody](measurements/quiet-datagrams.md)
 - [Requests per core](measurements/requests-per-core.md)
 - [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
+- [What is left of a request](measurements/what-is-left-of-a-request.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 
@@ -188,6 +191,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A newcomer followed the manual](reviews/a-newcomer-followed-the-manual.md)
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
 - [The tests that changed from `954cd35a` to `472cc44b`](reviews/changed-tests-of-472cc44b.md)
+- [Changed tests, checkers and promises since `8bcc9870`](reviews/changed-tests-since-8bcc9870.md)
 - [Checking dozes and rebuffs](reviews/checking-dozes-and-rebuffs.md)
 - [Trying to break "sites before shares"](reviews/checking-sites-and-hosts.md)
 - [Checking uplinks, quiet proofs and stand-ins](reviews/checking-uplinks-and-quiet-proofs.md)
@@ -207,6 +211,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The promises, checked on `1bcf6e86`](reviews/promises-checked-on-1bcf6e86.md)
 - [The promises, checked on `9e969d87`](reviews/promises-checked-on-9e969d87.md)
 - [The promises, checked on `d23e178c`](reviews/promises-checked-on-d23e178c.md)
+- [The promises, checked on `f97a3c99` and `f9a35029`](reviews/promises-checked-on-f9a35029.md)
 - [The promises, checked on `3f238be4`](reviews/promises-of-3f238be4.md)
 - [Changed tests were reviewed](reviews/review-of-changed-tests.md)
 - [A review of the checkers and fault tests since 020da4d](reviews/review-of-the-checkers.md)
@@ -273,7 +278,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A peer was called drained while it had the only copy](bugs/checks/drained-with-the-only-copy.md)
 - [Eight draws of a saturated machine](bugs/checks/eight-draws-of-a-saturated-machine.md)
 - [Reports passed what they had not checked](bugs/checks/excuses-as-narrow-as-their-reasons.md)
-- [Excuses that were wider than their reasons](bugs/checks/excuses-wider-than-their-reasons.md)
+- [Two excuses were wider than their reasons](bugs/checks/excuses-wider-than-their-reasons.md)
 - [Three failures named the wrong remedy](bugs/checks/failures-that-named-the-wrong-remedy.md)
 - [False alarms of the checkers](bugs/checks/false-alarms.md)
 - [A frozen watcher's report was fresh, and its receipts were not](bugs/checks/frozen-watcher-reports-young-receipts.md)
@@ -344,6 +349,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A fast clock kept a dataset's change young](bugs/datasets/a-fast-clock-kept-a-change-young.md)
 - [A fetch followed the link that the one before it had made](bugs/datasets/a-fetch-followed-its-own-link.md)
 - [A fetched name changed its kind](bugs/datasets/a-fetched-name-changed-its-kind.md)
+- [A late untag undid a later tag](bugs/datasets/a-late-untag-undid-a-later-tag.md)
 - [A resumed download of `latest` joined two versions](bugs/datasets/a-resumed-latest-was-spliced.md)
 - [A retired version read as zeros](bugs/datasets/a-retired-version-read-as-zeros.md)
 - [A file that was being saved was left out](bugs/datasets/a-saved-file-was-left-out.md)
@@ -548,6 +554,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A move voided a trusted holder's word](bugs/repair/a-move-voided-a-holders-word.md)
 - [A peer never settled](bugs/repair/a-peer-never-settled.md)
 - [A record waited for bodies](bugs/repair/a-record-waited-for-bodies.md)
+- [A recount left a list of cells that were gone](bugs/repair/a-recount-left-a-list-of-cells-that-were-gone.md)
 - [A remade index left nobody sure](bugs/repair/a-remade-index-left-nobody-sure.md)
 - [A removed peer had the only copy](bugs/repair/a-removed-peer-had-the-only-copy.md)
 - [An orderly stop vouched for a segment that had since been cut short](bugs/repair/a-stop-vouched-for-a-shorter-segment.md)
@@ -699,6 +706,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A copy on another port ended its running original](bugs/views/a-copy-on-another-port-ended-its-original.md)
 - [A crashed site was outwaited](bugs/views/a-crashed-site-was-outwaited.md)
 - [A dead proposer plans nothing](bugs/views/a-dead-proposer-plans-nothing.md)
+- [A first view outgrew a request](bugs/views/a-first-view-outgrew-a-request.md)
 - [A leaver left before its view was stored](bugs/views/a-leaver-left-before-its-view-was-stored.md)
 - [A minority went on acting](bugs/views/a-minority-went-on-acting.md)
 - [Each starved peer got a view of its own](bugs/views/a-view-for-each-starved-peer.md)
