@@ -167,6 +167,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The twentieth on `0a195637`, beside `954cd35a`](measurements/figures-of-0a195637.md)
 - [The main job on `42cdcdf4`, against `ef8cb30d`](measurements/figures-of-42cdcdf4.md)
 - [The main job on `5edfcb11`, against the last release](measurements/figures-of-5edfcb11.md)
+- [The twentieth on `b948a8a9`, beside `954cd35a`](measurements/figures-of-b948a8a9.md)
 - [Figures of the first three releases](measurements/figures-of-the-first-three-releases.md)
 - [Fitting Lanternway to 1,000 machines](measurements/fitting-1000-machines.md)
 - [Full size on an ordinary internet](measurements/full-size-on-an-ordinary-internet.md)
