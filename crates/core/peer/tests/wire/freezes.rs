@@ -1,9 +1,9 @@
 //! Two holders of a slot stand still with all their clocks, and wake behind a cut.
 
-use super::fabric::{Fabric, PEERS};
+use super::fabric::{Fabric, PEERS, list};
 use selvedge_peer::Input;
-use selvedge_types::operation::{Done, Operation};
-use selvedge_types::{Bytes, Hash, OpId};
+use selvedge_types::operation::{Done, Invocation, Operation};
+use selvedge_types::{Bytes, Hash, OpId, PeerId, RoleId};
 
 const CHUNK: Bytes = Bytes::from_static(b"written long after the cut");
 
@@ -56,4 +56,20 @@ fn what_a_frozen_minority_acknowledges_is_never_denied_or_lost() {
     fabric.net.heal();
     fabric.wait(30);
     assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
+}
+
+#[test]
+fn a_frozen_minority_activates_no_role_as_it_wakes() {
+    let (mut fabric, node) = woken();
+    let view = fabric.peers[node].as_ref().unwrap().view().unwrap().clone();
+    let slot = Hash::of(&CHUNK).slot(view.slot_count());
+    let is_here = |role: &RoleId| {
+        role.slot(view.slot_count()) == slot && view.owner(role) == Some(PeerId(node as u32))
+    };
+    let role = (1000..).map(|number| RoleId::new("list", number).unwrap()).find(is_here).unwrap();
+    let invocation = Invocation { role, ..list("append", r#"{"value": 1}"#) };
+    let operation = Operation::Call { invocation, key: None };
+    fabric.give(node, Input::Submit { op: OpId(1), operation });
+    fabric.wait(12);
+    assert!(matches!(fabric.outcome(OpId(1)), Some(Err(_))), "{:?}", fabric.outcome(OpId(1)));
 }
