@@ -85,6 +85,48 @@ Traffic crossed tunnels that use the machines' own cores, and processors differ 
 
 Hot roles are now found by their rate, robbed hosts shed trunks and roles, a returned site's links keep their large packets, and clients cache chunks. Each was built on the first table, and shown only in a model that has promised success before. Does the full size hold now, and where does its time go?
 
-**There is no answer yet.** On 500 fresh machines, `f9a35029` [could not found the fabric](../bugs/views/a-first-view-outgrew-a-request.md), so no request was sent. The build had been tried only through `run`, which founds a fabric another way. Found the real plan's size on one machine before renting any.
+The first try gave no answer. On 500 fresh machines, `f9a35029` [could not found the fabric](../bugs/views/a-first-view-outgrew-a-request.md), so no request was sent. The build had been tried only through `run`, which founds a fabric another way. Found the real plan's size on one machine before renting any.
 
 [A review](../reviews/changed-tests-since-8bcc9870.md) found the changed rig sound, but kinder to site 0 than the old one, so its figures don't compare with earlier ones.
+
+## The second table
+
+`8eb16274`, as a release build that is not guided, in a single run on 500 fresh machines of two cores. 1,000 were refused again. The founding had first been tried on one machine, with 48 peers and a first view of 1.6 MB. Clients cache 64 MiB each.
+The tunnels of five machines had lost some of their links by the end of the run, through no fault that we made.
+
+| 4,000 peers, 150,000 requests a second, 60 s | The limit | The first table | Now |
+|---|---|---|---|
+| Until the last answer, s | 60.1 | 70.1 | 60.8 |
+| Of each machine's 60 s, busy or stolen | 21 | 42 | 36 |
+| Failed, of 8.86 million, the stranded apart | 0 | 156,430 | 59 |
+| Lost writes; wrong answers; broken promises | 0; 0; 0 | 0; 0; 1 | 0; 0; 0 |
+| Chunk read: median; p99, ms | 2; 120 | 19; 2,149 | 8; 299 |
+| Chunk write | 50; 120 | 90; 2,419 | 77; 364 |
+| Role read | 70; 120 | 106; over 1% failed | 94; 471 |
+| Role write | 80; 125 | 116; over 1% failed | 101; 514 |
+| Storm p99, ms; the worst second's, s | 125; 0.6 | Over 1% failed | **425; 5.8** |
+| Longest without an owner; one view, s | 0.6; 0.3 | 25; 38 | 1.25; 0.52 |
+| Running peers marked down | 0 | 13 | 0 |
+| **Phases: seconds until half of the machines; 90%; the last** | | | |
+| Founding | 0.5 | 11.8; 12.6; 18.3 | 11.9; 12.3; 14.2 |
+| Preload | 1.1 | 7.6; 9.4; 18.3 | 7.4; 8.7; 18.7 |
+| The load's last answer | 60.1 | 69.2; 69.9; 70.1 | 60.1; 60.2; 60.8 |
+| The first view after the loss | 0.4 | 0.7; 0.8; 5.1 | 0.5; 0.6; 0.7 |
+| Return, until a machine's peers are all ready | 1 | 32; 40; not in the run | 18.8; 20.4; 22.1 |
+| Read-back, from second 75 | 0.3 | 1.5; 2.6; 7.2 | 1.3; 1.6; 2.8 |
+| **The load up to the 90%, in percent of a machine** | | | |
+| Computing | | 17 | 14 |
+| Sending | | 40 | 34 |
+| Disk | | 2 | 3 |
+| Waiting for the core, which the host had taken | | 13 | 12 |
+| Idle | | 30 | 40 |
+
+The hot roles no longer drown their holders: the busiest peer got 107,000 frames, not 466,000. The five most robbed machines, whose hosts took 1.2 of their two cores, failed no chunk read.
+
+**Why the last were last.**
+
+1. **A fault: the site's return.** In seconds 27 to 31 the p99 is 1.3 to 5.8 s, and a second wave in seconds 34 to 40 has 0.3 to 1 s. Site 0 has 7% of the clients and 41% of the slowest 2% of requests. The fullest machines then passed 13,000 packets a second, where the median is 3,700. Both missed goals are missed here.
+2. **Cold caches and links.** The first second's p99 is 1 s, and that of roles stays over 350 ms for ten seconds.
+3. **More work.** The three hottest roles have a quarter of the slowest role requests, so the calm p99 of roles is 220 to 250 ms.
+
+A request passes 12 packets' ends, for a least 6.7. Site caches missed 58% of their reads, since the clients' own caches now take the easy hits.

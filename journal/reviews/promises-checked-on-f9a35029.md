@@ -54,3 +54,7 @@ On the last build the scenes of random faults ran for a third of their usual tim
 ## Not checked
 
 No native client's own memory of chunks, though gateways share its code. No role past its capacity, no mirror over S3, and no forged or failing rollout. No upgrade of the examples' programs. No sweep, soak or review of changed tests was part of this check.
+
+## Repeated on 8eb16274
+
+Two changes to failovers were reverted after this check, so a short form of it ran again on `8eb16274`. All 17 runs held, with 178,314 operations. Folders of `954cd35a` with capped peers were among them.
