@@ -6,6 +6,7 @@
 
 use nix::libc;
 use rustix::time::{ClockId, clock_gettime};
+use std::ops::Range;
 use std::ptr::without_provenance_mut;
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub fn tend(memory_bytes: u64) -> std::io::Result<()> {
     // The kernel may have to compact memory, which the event loop must not wait for.
     let thread = std::thread::Builder::new().name("heap".into()).stack_size(64 << 10);
     thread.spawn(move || {
+        let mut huge = Vec::new();
         loop {
             let before = used();
             std::thread::sleep(LOOK_EVERY);
@@ -41,30 +43,42 @@ pub fn tend(memory_bytes: u64) -> std::io::Result<()> {
             // SAFETY: it stores one word, and a purge is sound with either value.
             unsafe { libmimalloc_sys::mi_option_set(LEAST_PURGE, least_purge as _) };
             if is_busy {
-                selvedge_live::with_huge_pages(|| well_used(start, HOT_BYTES).for_each(collapse));
+                grow(start..start + HOT_BYTES, &mut huge);
+            } else {
+                huge.clear();
             }
         }
     })?;
     Ok(())
 }
 
-/// The stretches of [`HUGE_BYTES`] that have at least a quarter of their pages in memory.
-fn well_used(start: usize, bytes: usize) -> impl Iterator<Item = usize> {
-    (start..start + bytes).step_by(HUGE_BYTES).filter(|&stretch| {
-        let mut pages = [0; HUGE_BYTES / 4096];
-        // SAFETY: it writes one byte for each page, and none is smaller. Unmapped memory is an error.
-        let failed = unsafe {
-            libc::mincore(without_provenance_mut(stretch), HUGE_BYTES, pages.as_mut_ptr())
-        };
-        let resident = pages.iter().filter(|&&page| page & 1 == 1).count();
-        failed == 0 && resident * rustix::param::page_size() >= HUGE_BYTES / 4
-    })
+/// Makes one page of each stretch of `heap` that has a quarter of its pages in memory, and adds it to
+/// `huge`. Says how many it asked for. Asking interrupts every core, even if a stretch is one page already.
+fn grow(heap: Range<usize>, huge: &mut Vec<usize>) -> usize {
+    // One that has lost a page has been split.
+    huge.retain(|&stretch| resident_bytes(stretch) == HUGE_BYTES);
+    let is_wanted = |it: &usize| !huge.contains(it) && resident_bytes(*it) >= HUGE_BYTES / 4;
+    let wanted = Vec::from_iter(heap.step_by(HUGE_BYTES).filter(is_wanted));
+    for run in wanted.chunk_by(|first, second| first + HUGE_BYTES == *second) {
+        selvedge_live::with_huge_pages(|| collapse(run[0], run.len() * HUGE_BYTES));
+    }
+    huge.extend(&wanted);
+    wanted.len()
 }
 
-/// Makes a stretch one page. If the kernel can't, nothing changes.
-fn collapse(stretch: usize) {
+fn resident_bytes(stretch: usize) -> usize {
+    let mut pages = [0; HUGE_BYTES / 4096];
+    // SAFETY: it writes one byte for each page, and none is smaller. Unmapped memory is an error.
+    let failed =
+        unsafe { libc::mincore(without_provenance_mut(stretch), HUGE_BYTES, pages.as_mut_ptr()) };
+    let resident = pages.iter().filter(|&&page| failed == 0 && page & 1 == 1).count();
+    resident * rustix::param::page_size()
+}
+
+/// If the kernel can't make huge pages of these bytes, nothing changes.
+fn collapse(start: usize, bytes: usize) {
     // SAFETY: every byte keeps its address and its value.
-    unsafe { libc::madvise(without_provenance_mut(stretch), HUGE_BYTES, libc::MADV_COLLAPSE) };
+    unsafe { libc::madvise(without_provenance_mut(start), bytes, libc::MADV_COLLAPSE) };
 }
 
 #[cfg(test)]
@@ -72,19 +86,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_well_used_stretches_are_made_huge_and_they_keep_their_bytes() {
+    fn only_well_used_stretches_are_made_huge_once_and_they_keep_their_bytes() {
         let mut map = memmap2::MmapMut::map_anon(4 * HUGE_BYTES).unwrap();
         map.advise(memmap2::Advice::NoHugePage).unwrap();
         let skipped = map.as_ptr().align_offset(HUGE_BYTES);
         let (start, second) = (map.as_ptr().addr() + skipped, skipped + HUGE_BYTES);
         map[skipped..][..HUGE_BYTES / 8].fill(1);
         map[second..][..HUGE_BYTES / 4].fill(2);
-        assert_eq!(Vec::from_iter(well_used(start, 3 * HUGE_BYTES)), [start + HUGE_BYTES]);
-        assert_eq!(well_used(0, HUGE_BYTES).count(), 0);
-
-        let before = map.to_vec();
+        map[second + HUGE_BYTES..][..HUGE_BYTES].fill(3);
         map.advise(memmap2::Advice::HugePage).unwrap();
-        collapse(start + HUGE_BYTES);
-        assert!(*map == before);
+        assert_eq!(resident_bytes(0), 0);
+
+        let (heap, huge) = (start..start + 3 * HUGE_BYTES, &mut Vec::new());
+        assert_eq!(grow(heap.clone(), huge), 2);
+        assert_eq!(*huge, [start + HUGE_BYTES, start + 2 * HUGE_BYTES]);
+        assert_eq!(grow(start + 2 * HUGE_BYTES..heap.end, huge), 0);
+
+        let count = |byte| map.iter().filter(|&&it| it == byte).count();
+        assert_eq!([1, 2, 3].map(count), [HUGE_BYTES / 8, HUGE_BYTES / 4, HUGE_BYTES]);
     }
 }
