@@ -54,6 +54,11 @@ impl Error {
         Error { stamp: Some(stamp), ..self }
     }
 
+    /// Whether a version lacks a chunk.
+    pub fn is_broken(&self) -> bool {
+        self.code == "broken"
+    }
+
     pub fn cause(&self) -> &str {
         &self.cause
     }

@@ -12,6 +12,7 @@ mod metrics;
 mod parting;
 mod patron;
 mod public;
+mod questions;
 mod reply;
 mod routes;
 mod server;
@@ -46,6 +47,7 @@ pub struct Gateway {
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
     catalogs: Arc<catalogs::Catalogs>,
+    questions: Arc<questions::Questions>,
     views: OnceCell<watch::Receiver<Option<Arc<View>>>>,
     threads: threads::Threads,
     lengths: routes::datasets::whole::Lengths,
@@ -60,6 +62,7 @@ impl Gateway {
     pub fn new(peer: PeerHandle, tokens: TokenDigests, registry: Registry) -> Gateway {
         Gateway {
             catalogs: Arc::new(catalogs::Catalogs::new(peer.clone())),
+            questions: Arc::new(questions::Questions::new(peer.clone())),
             views: OnceCell::new(),
             threads: threads::Threads::default(),
             peer,

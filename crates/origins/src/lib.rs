@@ -1,17 +1,20 @@
 //! Runs the slices of mirrors on a live peer, against origins that speak HTTP or S3.
 
 mod addresses;
+mod fetches;
 mod folders;
 mod requests;
 mod s3;
 mod walk;
 
+pub use fetches::Fetches;
+
 use folders::Folders;
-use requests::{Hosts, Requests};
+use requests::{Answer, Hosts, Requests};
 use s3::Bucket;
 use selvedge_dataset::{Cuts, Datasets, Fabric};
 use selvedge_live::PeerHandle;
-use selvedge_mirror::{Fault, Slice, Sliced, Source};
+use selvedge_mirror::{Fault, Listed, Slice, Sliced, Source, Validator};
 use selvedge_role::Resource;
 use selvedge_types::operation::{Operation, Outcome, OutsideEffect};
 use selvedge_types::{Bytes, Duration, Generation, Hash, PinId, RoleId};
@@ -20,7 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 use url::Url;
-use walk::{Open, Walk};
+use walk::{Open, Server, Walk};
 
 /// The resource [`selvedge_mirror::RESOURCE`] of one peer.
 #[derive(Clone)]
@@ -39,7 +42,7 @@ struct Pass {
     left: Instant,
 }
 
-/// A pass that has not gone on for this long has another owner.
+/// A pass or a fetch that has not gone on for this long has another owner.
 const ABANDONED: Duration = Duration::from_secs(60);
 
 /// Says why no peer could read `source`, if none could.
@@ -93,20 +96,54 @@ impl Origins {
         _ = self.peer.set(peer);
     }
 
-    async fn run(&self, slice: &Slice, open: &Open) -> Result<Sliced, Fault> {
+    async fn datasets(&self) -> Result<Datasets<Peer>, Fault> {
         let handle = self.peer.wait().clone();
         let view = handle.visit(|host| host.peer().view().cloned()).await.flatten();
-        let datasets =
-            Datasets(Peer { handle, view: view.ok_or(Fault::new("the peer has stopped"))? });
-        let requests = Requests::new(self.hosts.clone(), self.allows_private)?;
-        Ok(match Place::of(&slice.source).map_err(Fault::new)? {
-            Place::Folder(root) => {
-                slice.run(&datasets, &Walk(Folders { requests, root }, open), Cuts::STANDARD).await
-            }
-            Place::Bucket(place) => {
-                slice.run(&datasets, &Walk(Bucket { requests, place }, open), Cuts::STANDARD).await
-            }
+        Ok(Datasets(Peer { handle, view: view.ok_or(Fault::new("the peer has stopped"))? }))
+    }
+
+    fn requests(&self) -> Result<Requests, Fault> {
+        Requests::new(self.hosts.clone(), self.allows_private)
+    }
+
+    async fn run(&self, slice: &Slice, open: &Open) -> Result<Sliced, Fault> {
+        let origin = Walk(Any::of(&slice.source, self.requests()?)?, open);
+        Ok(slice.run(&self.datasets().await?, &origin, Cuts::STANDARD).await)
+    }
+}
+
+/// A server of either sort.
+enum Any {
+    Folders(Folders),
+    Bucket(Bucket),
+}
+
+impl Any {
+    fn of(source: &Source, requests: Requests) -> Result<Any, Fault> {
+        Ok(match Place::of(source).map_err(Fault::new)? {
+            Place::Folder(root) => Any::Folders(Folders { requests, root }),
+            Place::Bucket(place) => Any::Bucket(Bucket { requests, place }),
         })
+    }
+}
+
+impl Server for Any {
+    async fn folder(&self, path: &[u8]) -> Result<Vec<Listed>, Fault> {
+        match self {
+            Any::Folders(it) => it.folder(path).await,
+            Any::Bucket(it) => it.folder(path).await,
+        }
+    }
+
+    async fn file(
+        &self,
+        method: reqwest::Method,
+        path: &[u8],
+    ) -> Result<Option<(Validator, Answer)>, Fault> {
+        match self {
+            Any::Folders(it) => it.file(method, path).await,
+            Any::Bucket(it) => it.file(method, path).await,
+        }
     }
 }
 

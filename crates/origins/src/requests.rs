@@ -56,6 +56,7 @@ impl Host {
     }
 }
 
+#[derive(Clone)]
 pub struct Requests {
     client: Client,
     hosts: Arc<Hosts>,

@@ -40,6 +40,8 @@ class _Address:
     name: str
     version: str
     path: str
+    # What a mirror that fetches on a miss knows a file by.
+    edition: str | None = None
 
     @classmethod
     def parse(cls, text: str) -> Self:
@@ -51,7 +53,8 @@ class _Address:
 
     def url(self) -> str:
         names = filter(None, [self.name, self.version, *self.path.split("/")])
-        return "/d/" + "/".join(map(segment, names))
+        query = f"?latest={segment(self.edition)}" if self.edition else ""
+        return "/d/" + "/".join(map(segment, names)) + query
 
 
 class Datasets:
@@ -239,7 +242,8 @@ class Datasets:
                 cause = f"{file.path!r} is a folder"
                 raise RequestError(HTTPStatus.BAD_REQUEST, "invalid", cause) from None
             raise
-        file, wanted = replace(file, version=version), range(start, stop)
+        edition, wanted = parts.get("edition"), range(start, stop)
+        file = replace(file, version="latest" if edition else version, edition=edition)
 
         def read(run: ranges.Run) -> bytes:
             return self._range(file, ranges.span(run), lambda it: ranges.checked(run, it, wanted))

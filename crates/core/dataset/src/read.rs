@@ -45,6 +45,13 @@ impl<S: Store> Datasets<S> {
         }
     }
 
+    /// The latest version, if that is no longer this one. A reader of the latest goes on there if it
+    /// misses a chunk, which may have been freed meanwhile.
+    pub async fn successor(&self, dataset: &Dataset) -> Result<Option<Dataset>> {
+        let latest = self.resolve(&dataset.name, None).await?;
+        Ok((latest.version.number != dataset.version.number).then_some(latest))
+    }
+
     /// The version and the entry at an address. It follows no link.
     pub async fn open(&self, address: &Address) -> Result<(Version, Entry)> {
         let version = self.resolve(&address.name, address.version).await?.version;
@@ -193,7 +200,9 @@ impl<S: Store> Datasets<S> {
         refuse_if(self.0.is_banned(File::ban_of(hash)).await?).map(|()| hash)
     }
 
-    pub(crate) async fn chunk(&self, hash: Hash) -> Result<Bytes> {
+    /// A chunk that a tree names.
+    #[doc(hidden)]
+    pub async fn chunk(&self, hash: Hash) -> Result<Bytes> {
         self.0.get(hash).await?.ok_or_else(|| {
             Error::Broken(format!(
                 "the fabric lacks chunk {hash}; its version may have been retired"

@@ -15,7 +15,7 @@ use selvedge_types::Duration;
 const PASSES: u32 = 8;
 
 /// How long a [fresh](crate::Validator::is_fresh) file takes to be so no longer.
-const SETTLING: Duration = Duration::from_secs(2);
+pub(crate) const SETTLING: Duration = Duration::from_secs(2);
 
 /// How far a run has come.
 #[stored(closed, crate = selvedge_role)]

@@ -6,6 +6,9 @@
 //! | `slice` | A few seconds of comparing a tree with the origin, and of fetching what differs |
 //! | `job` | What follows a slice: another, a commit, or a refusal |
 //! | `role` | The role that keeps a mirror's schedule and progress, and commits |
+//! | `stock` | What that role keeps if it fetches only what readers miss |
+//! | `errand` | Fetching one such file, and laying some over the tree |
+//! | `reader` | Reading one while it comes |
 //! | `index` | The role that has the mirrors' names |
 //!
 //! It does no IO. The role's owner runs each slice as an effect on the resource [`RESOURCE`], so no
@@ -14,17 +17,26 @@
 
 extern crate alloc;
 
+mod errand;
 mod index;
 mod job;
 mod origin;
+mod reader;
 mod role;
 mod slice;
+mod stock;
 
+pub use errand::{Changes, Edition, Errand, Note, Order, Report, Terms};
 pub use index::{Index, IndexRef};
 pub use job::Progress;
 pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
+pub use reader::{Found, Reader, has_made};
 pub use role::{Mirror, MirrorRef, Plan, Status};
 pub use slice::{Slice, Sliced};
+pub use stock::{Held, Standing, Stretch};
 
 /// The name of the resource that is given a [`Slice`], and answers with what [`Slice::run`] gives.
 pub const RESOURCE: &str = "selvedge-origins";
+
+/// The name of the resource that is given an [`Errand`].
+pub const FETCHES: &str = "selvedge-fetches";

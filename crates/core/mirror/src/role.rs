@@ -1,12 +1,13 @@
 //! The role that keeps one mirror's schedule and progress. Its name is the dataset's.
 
 use crate::job::{Job, Next, Ruin};
-use crate::{Fault, Index, Progress, RESOURCE, Slice, Sliced, Source};
+use crate::stock::{self, Held, Standing, Stock, Stretch};
+use crate::{Edition, Fault, Index, Progress, RESOURCE, Slice, Sliced, Source};
 use alloc::string::{String, ToString};
 use alloc::{boxed::Box, format};
-use selvedge_dataset::catalog::{Commit, LEASE};
-use selvedge_dataset::{Catalog, Settings};
-use selvedge_role::{Caller, Context, Error, Flow, Result, ensure, role, stored};
+use selvedge_dataset::catalog::{Commit, Draft, LEASE};
+use selvedge_dataset::{Catalog, Node, Settings};
+use selvedge_role::{Call, Caller, Context, Error, Flow, Result, ensure, role, stored};
 use selvedge_types::Duration;
 
 const NEXT: &str = "next";
@@ -29,7 +30,7 @@ const SLACK_MS: u64 = 60_000;
 pub struct Plan {
     /// The origin.
     pub source: Source,
-    /// From the start of one run to that of the next.
+    /// From the start of one run to that of the next, or from one check of a file to the next.
     pub every_ms: u64,
     /// Retires all but this many of the newest versions.
     pub keep: Option<u64>,
@@ -39,6 +40,9 @@ pub struct Plan {
     pub max_shrink_percent: u8,
     /// Whether one pass is enough, so that a version's files may be from different moments.
     pub allows_drift: bool,
+    /// If set, it fetches only what readers ask for, and holds files of at most this size in all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub on_miss: Option<u64>,
 }
 
 /// How a mirror stands. Times are in milliseconds since 1970.
@@ -63,6 +67,9 @@ pub struct Status {
     pub succeeded: u64,
     /// How many faults there have been since it last got further.
     pub faults: u32,
+    /// Set if it fetches on a miss.
+    #[serde(default)]
+    pub held: Option<Held>,
 }
 
 impl Status {
@@ -74,9 +81,9 @@ impl Status {
 #[stored(crate = selvedge_role)]
 #[derive(Debug, Default)]
 pub struct Mirror {
-    plan: Option<Plan>,
+    pub(crate) plan: Option<Plan>,
     /// Rises when the job is dropped, so that a step that is under way comes to nothing.
-    epoch: u64,
+    pub(crate) epoch: u64,
     is_stepping: bool,
     job: Option<Job>,
     began_ms: u64,
@@ -90,14 +97,15 @@ pub struct Mirror {
     /// How long a pause that was. No clock that is set back makes it longer.
     #[serde(default)]
     pause_ms: u64,
-    faults: u32,
+    pub(crate) faults: u32,
     /// When it last got further.
     moved_ms: u64,
     added_ms: u64,
-    begun: u64,
-    succeeded: u64,
-    success: Option<(u64, u64)>,
-    error: Option<(u64, String)>,
+    pub(crate) begun: u64,
+    pub(crate) succeeded: u64,
+    pub(crate) success: Option<(u64, u64)>,
+    pub(crate) error: Option<(u64, String)>,
+    pub(crate) stock: Stock,
 }
 
 #[stored(crate = selvedge_role)]
@@ -118,11 +126,25 @@ pub(crate) fn check_admin(cx: &Context) -> Result {
 }
 
 impl Mirror {
+    pub(crate) fn polling(cx: &Context) -> Call<()> {
+        Mirror::at(cx.name()).poll()
+    }
+
+    pub(crate) fn stocking(cx: &Context) -> Call<()> {
+        Mirror::at(cx.name()).stock_up()
+    }
+
+    pub(crate) fn renewal(cx: &Context) -> Call<()> {
+        Mirror::at(cx.name()).renew()
+    }
+
     /// Has the next step taken after `wait`, or once the origin may be asked again.
     fn go_on(&self, cx: &mut Context, wait: Duration) {
         let quiet =
             Duration::from_millis(self.quiet_ms.saturating_sub(cx.now_ms()).min(self.pause_ms));
-        if self.plan.is_some() {
+        if self.fetches_on_miss() {
+            self.stock.go_on(cx, wait);
+        } else if self.plan.is_some() {
             cx.set_timer(NEXT, wait.max(quiet), Mirror::at(cx.name()).advance());
         }
     }
@@ -135,7 +157,11 @@ impl Mirror {
         }
     }
 
-    fn period(&self) -> u64 {
+    fn fetches_on_miss(&self) -> bool {
+        self.plan.as_ref().is_some_and(|it| it.on_miss.is_some())
+    }
+
+    pub(crate) fn period(&self) -> u64 {
         self.plan.as_ref().map_or(0, |it| it.every_ms)
     }
 
@@ -221,6 +247,7 @@ impl Mirror {
 
     fn plan_step(&mut self, _: &mut Context) -> Result<(Step, u64)> {
         let step = match (&self.plan, &self.job) {
+            _ if self.fetches_on_miss() => return Ok((Step::Nothing, 0)),
             (Some(_), None) if !self.is_stepping => Step::Begin,
             (Some(plan), Some(job)) if !self.is_stepping => Step::Slice(job.slice(plan).into()),
             _ => return Ok((Step::Nothing, 0)),
@@ -230,7 +257,8 @@ impl Mirror {
     }
 }
 
-async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
+/// Gives a draft, and the tree of its base.
+pub(crate) async fn open_draft(flow: Flow<'_, Mirror>) -> Result<(Draft, Option<Node>)> {
     let (name, catalog) = (String::from(flow.name()), Catalog::of(flow.name()));
     let draft = flow.call(catalog.begin(name.clone())).await?;
     let base = match draft.base {
@@ -239,10 +267,15 @@ async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
         }
         None => None,
     };
+    Ok((draft, base))
+}
+
+async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
+    let (draft, base) = open_draft(flow).await?;
     flow.step_with("begun", (draft, base, epoch), |me, cx, (draft, base, epoch)| {
         // Otherwise the draft ends with its lease.
         if me.epoch == epoch {
-            cx.every(RENEWAL, LEASE / 4, Mirror::at(cx.name()).renew());
+            cx.every(RENEWAL, LEASE / 4, Mirror::renewal(cx));
             me.job = Some(Job::new(draft, base, me.holes == AFRESH));
             (me.began_ms, me.moved_ms, me.begun, me.is_asked) =
                 (cx.now_ms(), cx.now_ms(), me.begun + 1, false);
@@ -278,6 +311,7 @@ impl Mirror {
                 (FIRST_RETRY_MS..1 << 42).contains(&plan.every_ms),
                 "a period is from a second to a century"
             );
+            ensure!(plan.on_miss != Some(0), "a mirror holds at least 1 byte");
             ensure!(plan.keep != Some(0), "keep at least 1 version");
             ensure!(plan.max_shrink_percent <= 100, "nothing shrinks by over 100%");
             Ok(())
@@ -289,6 +323,10 @@ impl Mirror {
                 me.drop_job(cx);
                 (me.added_ms, me.quiet_ms, me.success, me.error) = (cx.now_ms(), 0, None, None);
             }
+            if plan.on_miss.is_some() {
+                me.drop_job(cx);
+            }
+            me.stock.reset(cx)?;
             // The pass under way has gone by other rules, and a removal may have come in between.
             me.job.iter_mut().for_each(Job::begin_pass);
             (me.epoch, me.begun) = (me.epoch + 1, me.begun + 1);
@@ -304,6 +342,7 @@ impl Mirror {
         check_admin(cx)?;
         ensure!(self.plan.take().is_some(), "there is no mirror called {}", cx.name());
         self.drop_job(cx);
+        self.stock.reset(cx)?;
         self.may_shrink = false;
         cx.cancel_timer(NEXT);
         cx.send(Index::of_fabric().note(cx.name().into(), false));
@@ -316,18 +355,23 @@ impl Mirror {
         ensure!(self.plan.is_some(), "there is no mirror called {}", cx.name());
         (self.is_asked, self.faults) = (true, 0);
         self.may_shrink |= may_shrink;
+        let begun = self.begun;
+        if self.fetches_on_miss() {
+            self.stock.doubt();
+            self.begun += 1;
+        }
         // A pause between two passes is no longer than it must be.
         if self.job.is_none() || self.error.is_some() {
             self.go_on(cx, Duration::ZERO);
         }
-        Ok(self.begun)
+        Ok(begun)
     }
 
     /// How it stands, unless there is no such mirror.
     pub fn status(&self, cx: &Context) -> Option<Status> {
-        let &Plan { ref source, every_ms, .. } = self.plan.as_ref()?;
+        let &Plan { ref source, every_ms, on_miss, .. } = self.plan.as_ref()?;
         let since = cx.now_ms().saturating_sub(self.success.map_or(self.added_ms, |it| it.0));
-        let is_moving = self.job.is_some() && self.error.is_none();
+        let is_moving = self.job.is_some() && self.error.is_none() || on_miss.is_some();
         Some(Status {
             url: source.url.clone(),
             every_ms,
@@ -338,10 +382,51 @@ impl Mirror {
             begun: self.begun,
             succeeded: self.succeeded,
             faults: self.faults,
+            held: on_miss.map(|_| self.stock.held),
         })
     }
 
+    /// How a path stands, if it fetches on a miss. Paths are as in a URL.
+    pub fn standing(&self, cx: &Context, path: String) -> Result<Option<Standing>> {
+        check_admin(cx)?;
+        self.fetches_on_miss().then(|| self.stock.standing(cx, &path)).transpose()
+    }
+
+    /// Has a path fetched or checked, unless that has happened since the standing that was `seen`.
+    /// The dataset `had` this there. It says whether there was room for the wish.
+    pub fn want(
+        &mut self,
+        cx: &mut Context,
+        path: String,
+        had: Option<Edition>,
+        seen: u64,
+    ) -> Result<bool> {
+        check_admin(cx)?;
+        if self.fetches_on_miss() { self.stock.want(cx, path, had, seen) } else { Ok(true) }
+    }
+
+    /// The pieces around a place in a file, while that edition is coming.
+    pub fn stretch(
+        &self,
+        cx: &Context,
+        path: String,
+        edition: Edition,
+        at: u64,
+    ) -> Result<Option<Stretch>> {
+        check_admin(cx)?;
+        stock::stretch(cx, &path, edition, at)
+    }
+
+    async fn poll(flow: Flow<'_, Self>) -> Result {
+        stock::poll(flow).await
+    }
+
+    async fn stock_up(flow: Flow<'_, Self>) -> Result {
+        stock::stock_up(flow).await
+    }
+
     fn renew(&mut self, cx: &mut Context) {
+        self.stock.renew(cx);
         if let Some(Job { draft, .. }) = &self.job {
             cx.send(Catalog::of(&draft.name).renew(draft.clone()));
         }

@@ -27,7 +27,7 @@ const PATH_BYTES: usize = 256;
 
 /// How many files are under way, and how many chunks.
 const FILES: usize = 16;
-const CHUNKS: usize = 128;
+pub(crate) const CHUNKS: usize = 128;
 
 /// A piece of a pass over an origin.
 #[stored(closed, crate = selvedge_role)]
@@ -102,7 +102,29 @@ enum Stop {
 }
 
 #[derive(Default)]
-struct Chunks(VecDeque<Bytes>);
+pub(crate) struct Chunks(VecDeque<Bytes>);
+
+impl Chunks {
+    /// Gives their size.
+    pub async fn store<S: Fabric>(self, datasets: &Datasets<S>, pin: PinId) -> Result<u64, Error> {
+        let bytes = self.0.iter().map(|it| it.len() as u64).sum();
+        let writes = stream::iter(self.0).map(|page| Ok(datasets.0.put(pin, page)));
+        overlap(writes, CHUNKS).try_collect::<()>().await.map(|()| bytes)
+    }
+}
+
+/// The names of the folders above `path`, and its entry.
+pub(crate) fn entry_at(path: &[u8], modified: Modified, kind: Kind) -> (Vec<&[u8]>, Entry) {
+    let mut names = Vec::from_iter(path.split(|&it| it == b'/'));
+    let name = Bytes::copy_from_slice(names.pop().unwrap_or_default());
+    (names, Entry { name, modified, kind })
+}
+
+/// Refuses a path that no tree can have.
+pub(crate) fn check_names(path: &[u8]) -> Result<(), Error> {
+    let check = |name| entry_at(name, Modified::default(), Kind::Link("-".into())).1.check();
+    path.split(|&it| it == b'/').try_for_each(check).and(selvedge_dataset::check_depth(path))
+}
 
 impl Sink for Chunks {
     fn chunk(&mut self, chunk: Chunk) -> Result<(), Error> {
@@ -117,7 +139,7 @@ impl From<Error> for Fault {
     }
 }
 
-fn shown(path: &[u8]) -> String {
+pub(crate) fn shown(path: &[u8]) -> String {
     format!("{:.300?}", String::from_utf8_lossy(path))
 }
 
@@ -168,20 +190,14 @@ impl<S: Fabric, L: Stream<Item = Result<Listed, Fault>>> Join<S, L> {
 
     /// A listing that is out of order would pass for deletions.
     fn check(&mut self, path: Vec<u8>) -> Result<(), Fault> {
-        let entry = |name| Entry {
-            name: Bytes::copy_from_slice(name),
-            modified: Modified::default(),
-            kind: Kind::Link("-".into()),
-        };
         self.stems.retain(|&length| path.starts_with(&self.last[..length]));
         let why = if path <= self.last {
             "out of order"
         } else if self.stems.iter().any(|&length| path.get(length) == Some(&b'/')) {
             "under a name that is also a file's"
-        } else if path.split(|&it| it == b'/').any(|name| entry(name).check().is_err()) {
+        } else if check_names(&path).is_err() {
             "with a name that no file system allows"
         } else {
-            selvedge_dataset::check_depth(&path)?;
             self.stems.push(path.len());
             self.last = path;
             return Ok(());
@@ -404,21 +420,16 @@ impl Slice {
                 delete.push(path.clone());
                 continue;
             };
-            let mut names = Vec::from_iter(path.split(|&it| it == b'/'));
-            let (name, modified) = (
-                Bytes::copy_from_slice(names.pop().unwrap_or_default()),
-                validator.time(&self.source),
-            );
-            tree.add(&names, Entry { name, modified, kind }, &mut pages)?;
+            let modified = validator.time(&self.source);
+            let (above, entry) = entry_at(path, modified, kind);
+            tree.add(&above, entry, &mut pages)?;
             sliced.fetched += 1;
             sliced.has_fresh |= validator.is_fresh;
             sliced.oldest = Some(modified.seconds.min(sliced.oldest.unwrap_or(i64::MAX)));
         }
         if sliced.changed.is_some() {
             let puts = tree.finish(&mut pages)?;
-            sliced.stored_bytes += pages.0.iter().map(|it| it.len() as u64).sum::<u64>();
-            let writes = stream::iter(pages.0).map(|page| Ok(datasets.0.put(self.pin, page)));
-            overlap(writes, CHUNKS).try_collect::<()>().await?;
+            sliced.stored_bytes += pages.store(datasets, self.pin).await?;
             let (root, bytes) =
                 datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
             (sliced.root, sliced.stored_bytes) = (Some(root), sliced.stored_bytes + bytes);

@@ -6,6 +6,7 @@ pub mod file;
 mod folder;
 mod latest;
 pub mod mirrors;
+mod misses;
 pub mod whole;
 
 use super::listing::{self, Row};
@@ -199,7 +200,7 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         return Ok(refusal);
     }
     let number = address.version.or(latest::number_in_query(head)?);
-    let dataset = match stranger {
+    let mut dataset = match stranger {
         Some(refusal) => datasets.resolve_public(name, number).await?.ok_or(refusal)?,
         None => datasets.resolve(name, number).await?,
     };
@@ -207,7 +208,16 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         return Box::pin(versions(&datasets, head, &dataset)).await;
     }
     let is_changing = address.version.is_none() || latest::has_led_here(head);
-    let mut reply = in_version(gateway, &datasets, head, &address, &dataset, path).await?;
+    let mut reply = loop {
+        match in_version(gateway, &datasets, head, &address, &dataset, path).await {
+            Err(error) if error.is_broken() && number.is_none() => {
+                let is_open = |it: &Dataset| it.is_public || !datasets.0.is_for_stranger;
+                dataset =
+                    Box::pin(datasets.successor(&dataset)).await?.filter(is_open).ok_or(error)?;
+            }
+            answer => break answer?,
+        }
+    };
     label(&mut reply, &dataset, is_changing);
     file::name_charset(&mut reply);
     Ok(reply)
@@ -228,11 +238,22 @@ async fn in_version(
     }
     let mut links = datasets.links(dataset.version);
     let found = links.reach(&links.root(), &address.path).await?;
+    let kept = found.as_ref().map(|it| &it.entry);
+    if is_latest
+        && !is_list
+        && kept
+            .is_none_or(|it| matches!(it.kind, Kind::File(_)) && selvedge_mirror::has_made(dataset))
+        && let Some(reply) =
+            Box::pin(misses::reply(gateway, datasets, head, (address, dataset), kept.cloned()))
+                .await?
+    {
+        return Ok(reply);
+    }
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
     match &found.entry.kind {
         Kind::File(_) if is_list => Err(Error::not_found(format!("{address} is not a folder"))),
         Kind::File(it) if head.uri.query() == Some("parts") && !datasets.0.is_for_stranger => {
-            Ok(file::parts_of(it))
+            Ok(file::parts_of(it, None))
         }
         Kind::File(_) if is_latest => Ok(latest::redirect(address, dataset, path)),
         // In place, since `wget -r` would not also save the file that a redirect led it to.
@@ -259,7 +280,7 @@ pub fn label(reply: &mut Reply, dataset: &Dataset, is_changing: bool) {
     };
     let headers = reply.headers_mut();
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static(keeping));
-    headers.insert(VERSION, dataset.version.number.into());
+    headers.entry(VERSION).or_insert(dataset.version.number.into());
 }
 
 /// The value in the query that follows `start`.

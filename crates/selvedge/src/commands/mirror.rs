@@ -4,6 +4,7 @@ use super::dataset::Changes;
 use crate::Program;
 use crate::cli::{Fabric, Session, output};
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use selvedge_dataset::{Modified, check_name};
 use selvedge_mirror::{Index, Keys, Mirror, Plan, Source, Status};
@@ -60,7 +61,7 @@ struct Add {
     name: String,
     /// A folder's page, such as https://host/pub/, or s3://BUCKET/PREFIX
     origin: String,
-    /// How often to look at the origin
+    /// How often to look at the origin, or with --on-miss at a file that is read
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
     every: Duration,
     /// Retire all but the newest N versions
@@ -75,6 +76,14 @@ struct Add {
     // journal/decisions/disks/mirrors.md.
     #[arg(long)]
     allow_drift: bool,
+    /// Fetch each file when it is first read under /d/NAME/latest/, and list nothing
+    // Serves an origin that is too large to copy. Off, since the dataset then has only what has been read.
+    // Turn it on if readers know their paths. See journal/decisions/disks/fetching-on-a-miss.md.
+    #[arg(long, requires = "max_size", conflicts_with_all = ["allow_drift", "max_shrink"])]
+    on_miss: bool,
+    /// With --on-miss, drop the files that were checked longest ago once all have this size
+    #[arg(long, value_name = "SIZE", requires = "on_miss")]
+    max_size: Option<ByteSize>,
     /// The S3 server, unless it is Amazon's
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
@@ -130,6 +139,7 @@ fn add(it: Add) -> Result<ExitCode> {
         settings: it.changes.into(),
         max_shrink_percent: it.max_shrink,
         allows_drift: it.allow_drift,
+        on_miss: it.max_size.map(|it| it.0),
     };
     it.fabric.run(async |session| {
         session.client.invoke(Mirror::at(&name).add(plan)).await?;
@@ -200,6 +210,7 @@ async fn list(session: &Session) -> Result<()> {
 fn describe((name, it): &(String, Status)) -> Value {
     json!({
         "name": name, "origin": it.url, "every_ms": it.every_ms, "stale": it.is_stale, "progress": it.progress,
+        "on_miss": it.held,
         "last_success": it.success.map(|(at, version)| json!({ "at_ms": at, "version": version })),
         "last_error": it.error.as_ref().map(|(at, cause)| json!({ "at_ms": at, "cause": cause })),
     })
@@ -211,6 +222,9 @@ fn row((name, it): &(String, Status)) -> [String; 6] {
         Some(it) => {
             let (pass, size) = (it.passes + 1, output::bytes(it.stored_bytes));
             format!("pass {pass}: {} compared; {} fetched, {size}", it.compared, it.fetched)
+        }
+        None if let Some(it) = it.held => {
+            format!("holds {} files, {}; fetching {}", it.files, output::bytes(it.bytes), it.wanted)
         }
         None => "idle".into(),
     };

@@ -202,6 +202,7 @@ impl Workload for Mirrors {
             settings: Default::default(),
             max_shrink_percent: 100,
             allows_drift: false,
+            on_miss: None,
         };
         let add = async || Ok::<_, Error>(user.call(Mirror::at(NAME).add(plan.clone())).await?);
         Ok(patiently(&user, add).await?)

@@ -8,6 +8,7 @@ use selvedge_dataset::{Datasets, File};
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
+use selvedge_view::View;
 use tokio::time::{Instant, timeout};
 
 /// How long a check holds.
@@ -41,11 +42,20 @@ fn checked<Check: Future<Output = Result<(), Error>> + Send + 'static>(
 
 /// `parts`, until `name` is taken down.
 pub fn until_takedown(peer: PeerHandle, name: Hash, parts: Parts) -> Parts {
+    until(peer, move |view| view.check_not_deleted(&name, PinId::PERMANENT).is_err(), parts)
+}
+
+/// `parts`, until the peer has a view in which their file may be taken down.
+pub fn until(
+    peer: PeerHandle,
+    bans: impl Fn(&View) -> bool + Copy + Send + 'static,
+    parts: Parts,
+) -> Parts {
     checked(parts, move || {
         let peer = peer.clone();
         async move {
             match peer.visit(|host| host.peer().view().cloned()).await.flatten() {
-                Some(view) if view.check_not_deleted(&name, PinId::PERMANENT).is_err() => {
+                Some(view) if bans(&view) => {
                     Err(Failure::Gone("the file has been taken down".into()).into())
                 }
                 _ => Ok(()),
@@ -72,13 +82,15 @@ pub fn while_allowed(datasets: &Datasets<Peer>, name: &str, parts: Parts) -> Par
         let (datasets, name) = (datasets.clone(), name.clone());
         async move {
             match timeout(CATALOG_WAIT, has_access(&datasets, &name)).await {
-                Ok(Ok(false)) => {
-                    Err(Failure::Forbidden(format!("{name} is no longer public")).into())
-                }
+                Ok(Ok(false)) => Err(closed(&name)),
                 _ => Ok(()),
             }
         }
     })
+}
+
+pub fn closed(name: &str) -> Error {
+    Failure::Forbidden(format!("{name} is no longer public")).into()
 }
 
 /// Whether the reader has a token, or the dataset is still public.

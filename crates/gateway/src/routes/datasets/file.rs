@@ -12,7 +12,7 @@ use http_body_util::{Either, Full};
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use selvedge_dataset::{Content, Dataset, Datasets, Entry, File, Modified, escape};
-use selvedge_types::{Bytes, Duration};
+use selvedge_types::{Bytes, Duration, Hash};
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -64,14 +64,31 @@ pub async fn reply(
     };
     reply.headers_mut().extend(stated);
     if latest::has_led_here(head) {
-        // Otherwise `wget --content-disposition` puts the query in the file's name.
-        let name = format!("inline; filename*=UTF-8''{}", escape(&entry.name));
-        reply.headers_mut().insert(header::CONTENT_DISPOSITION, reply::header(name));
+        name_as(&mut reply, &entry.name);
     }
     Ok(reply)
 }
 
-async fn send(
+/// Otherwise `wget --content-disposition` puts the query in the file's name.
+pub fn name_as(reply: &mut Reply, name: &[u8]) {
+    let name = format!("inline; filename*=UTF-8''{}", escape(name));
+    reply.headers_mut().insert(header::CONTENT_DISPOSITION, reply::header(name));
+}
+
+pub fn kind_of(name: &[u8]) -> mime_guess::Mime {
+    mime_guess::from_path(&*String::from_utf8_lossy(name)).first_or_octet_stream()
+}
+
+/// How many pieces the body of `reply` may have under way.
+pub fn window(datasets: &Datasets<Peer>, reply: &mut Reply) -> usize {
+    if !datasets.0.is_crowded {
+        return WINDOW;
+    }
+    reply.extensions_mut().insert(reply::Holds(CROWDED_BYTES));
+    CROWDED_WINDOW
+}
+
+pub async fn send(
     datasets: &Datasets<Peer>,
     head: &Parts,
     dataset: &Dataset,
@@ -79,8 +96,7 @@ async fn send(
     file: &File,
     wanted: Vec<Range<u64>>,
 ) -> Answer {
-    let kind =
-        mime_guess::from_path(&*String::from_utf8_lossy(&entry.name)).first_or_octet_stream();
+    let kind = kind_of(&entry.name);
     let (mut reply, parts) = if wanted.len() > 1 {
         ranges::begin_several(wanted, file.bytes(), kind.as_ref(), file.hash())
     } else {
@@ -115,11 +131,7 @@ pub fn read(
     parts: Vec<(String, Range<u64>)>,
     reply: &mut Reply,
 ) -> BoxStream<'static, Result<Bytes, Error>> {
-    let mut window = WINDOW;
-    if datasets.0.is_crowded {
-        window = CROWDED_WINDOW;
-        reply.extensions_mut().insert(reply::Holds(CROWDED_BYTES));
-    }
+    let window = window(datasets, reply);
     let source = (datasets.clone(), file.clone());
     let open = move |(text, range): (String, _)| {
         let (datasets, file) = source.clone();
@@ -158,10 +170,14 @@ pub fn name_charset(reply: &mut Reply) {
     }
 }
 
-/// What a reader needs to check a range. A file with no chunk list is one part.
-pub fn parts_of(file: &File) -> Reply {
+/// What a reader needs to check a range. A file with no chunk list is one part. One with an
+/// `edition` is to be read by that, and not by its version's number.
+pub fn parts_of(file: &File, edition: Option<Hash>) -> Reply {
     let list = if let Content::Listed { list, .. } = file.content { Some(list.hash) } else { None };
-    let parts = serde_json::json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
+    let mut parts = serde_json::json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
+    if let Some(mark) = edition {
+        parts["edition"] = mark.to_string().into();
+    }
     let mut reply = reply::json(&parts);
     reply.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     reply

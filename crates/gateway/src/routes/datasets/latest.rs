@@ -31,9 +31,12 @@ fn numbered(address: &Address, dataset: &Dataset, path: &str) -> String {
 
 /// A tool that resumes the download then asks for the number.
 pub fn redirect(address: &Address, dataset: &Dataset, path: &str) -> Reply {
-    let to = numbered(address, dataset, path);
+    lead(&numbered(address, dataset, path), "")
+}
+
+pub fn lead(to: &str, value: &str) -> Reply {
     let hint = format!("This is not the file. Follow the redirect to {to}, as `curl -L` does.\n");
-    listing::redirect(format!("{to}?{QUERY}"), hint)
+    listing::redirect(format!("{to}?{QUERY}{value}"), hint)
 }
 
 /// A redirect won't do, since crawlers look for a list's names under the address that they asked for.

@@ -229,6 +229,8 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let origins = selvedge_origins::Origins::new(options.private_origins == Some(true));
     let registry =
         settings.registry.clone().with_resource(selvedge_mirror::RESOURCE, origins.clone());
+    let fetches = selvedge_origins::Fetches::new(origins.clone());
+    let registry = registry.with_resource(selvedge_mirror::FETCHES, fetches);
     let Running { handle, mut task } = selvedge_live::start(Settings { registry, ..settings })?;
     origins.attach(handle.clone());
     heap::tend(memory_bytes)?;

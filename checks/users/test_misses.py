@@ -1,0 +1,225 @@
+"""Mirrors that fetch on a miss, from origins on loopback."""
+
+import random
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import urllib3
+from selvedge_client import Client, RequestError
+
+from .conftest import LIMIT_S, Fabric
+from .test_origins import (
+    TREE,
+    WEED,
+    Handler,
+    Origin,
+    ask,
+    mirrored,
+    nginx,
+    seaweed,
+    until,
+    write,
+)
+
+LARGE = random.Random(2).randbytes(6_000_000)
+POOL = urllib3.PoolManager(maxsize=200, timeout=LIMIT_S)
+
+
+@pytest.fixture(autouse=True)
+def allowed(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SELVEDGE_PEER_PRIVATE_ORIGINS", "true")
+
+
+class Slow(Origin):
+    """It sends the second half of `large` only once `gate` is open, from what it has by then."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.files["large"], self.gate, self.hook = LARGE, threading.Event(), self.send
+
+    def send(self, request: Handler) -> bool:
+        if request.path[1:] not in self.files:
+            return request.answer(404)
+        if (request.command, request.path) != ("GET", "/large"):
+            return False
+        self.reads["large"] += 1
+        data = self.files["large"]
+        request.answer(200, data, len(data) // 2, ETag=f'"{hash(data)}"')
+        self.gate.wait(LIMIT_S)
+        request.wfile.write(self.files["large"][len(data) // 2 :])
+        return True
+
+
+@pytest.fixture
+def origin() -> Iterator[Slow]:
+    with Slow() as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.gate.set()
+        server.shutdown()
+
+
+def add(fabric: Fabric, url: str, *more: str) -> None:
+    ask(fabric, "mirror", "add", "obs", url, "--on-miss", *(more or ["--max-size=1GB", "--public"]))
+    ask(fabric, "mirror", "sync", "obs")
+
+
+def begin(fabric: Fabric, path: str, peer: int = 0, **headers: str) -> urllib3.BaseHTTPResponse:
+    url = f"{fabric.url(peer)}/d/obs/latest/{path}"
+    retries = urllib3.Retry(connect=0, read=0, redirect=1, respect_retry_after_header=False)
+    return POOL.request("GET", url, headers=headers, preload_content=False, retries=retries)
+
+
+def get(fabric: Fabric, path: str, peer: int = 0, **headers: str) -> tuple[int, bytes]:
+    answer = begin(fabric, path, peer, **headers)
+    return answer.status, answer.read()
+
+
+def test_a_crowd_costs_one_fetch_and_gets_bytes_as_they_come(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url)
+    begun = threading.Barrier(201, timeout=LIMIT_S)
+
+    def read(number: int) -> bool:
+        answer = begin(fabric, "large", number % 5)
+        first = answer.read(1_000_000)
+        begun.wait()
+        return first + answer.read() == LARGE
+
+    with ThreadPoolExecutor(200) as pool:
+        reads = pool.map(read, range(200))
+        begun.wait()
+        assert get(fabric, "large", Range="bytes=5-900000") == (206, LARGE[5:900001])
+        assert get(fabric, "007") == (200, origin.files["007"]), "it does not wait for the other"
+        origin.gate.set()
+        assert all(reads)
+        small = pool.map(lambda it: get(fabric, "008", it % 5), range(200))
+        assert set(small) == {(200, origin.files["008"])}
+    assert +origin.reads == {"large": 1, "007": 1, "008": 1}
+    assert mirrored(fabric) == {it: origin.files[it] for it in origin.reads}
+
+
+def test_what_was_fetched_outlives_nginx(fabric: Fabric, tmp_path: Path) -> None:
+    write(root := tmp_path / "origin", TREE)
+    with nginx(root) as url:
+        add(fabric, url)
+        with ThreadPoolExecutor(200) as pool:
+            reads = pool.map(lambda it: get(fabric, "d/large", it % 5), range(200))
+            assert set(reads) == {(200, TREE["d/large"])}
+        assert (tmp_path / "requests").read_text().count('"GET ') == 1
+        datasets = Client([fabric.url(1)], fabric.token).datasets
+        for path in ["a b+c%20&?#.csv", "empty", "d/e/ünï", "many/1099", "d/large"]:
+            assert b"".join(datasets.read(f"obs/{path}")) == TREE[path]
+        assert [get(fabric, it)[0] for it in ["none", "d/%2e%2e/%2e%2e/x"]] == [404, 404]
+        (root / "d/e/ünï").unlink()
+        ask(fabric, "mirror", "sync", "obs")
+        assert get(fabric, "d/e/ünï")[0] == 404
+        assert "d/e/ünï" not in mirrored(fabric)
+    ask(fabric, "mirror", "sync", "obs")
+    assert get(fabric, "d/large", 3) == (200, TREE["d/large"])
+    assert get(fabric, "d0")[0] == 502
+    assert "refused" in ask(fabric, "mirror", "list")["mirrors"][0]["last_error"]["cause"]
+
+
+@pytest.mark.skipif(not WEED.exists(), reason="SeaweedFS is not installed")
+def test_a_private_mirror_of_a_bucket_fetches_only_for_its_readers(
+    fabric: Fabric, tmp_path: Path
+) -> None:
+    write(root := tmp_path / "origin", {"d/large": LARGE})
+    with seaweed(tmp_path / "weed") as (endpoint, fill):
+        fill(root)
+        add(fabric, "s3://bucket/pre fix", "--max-size=1GB", f"--endpoint={endpoint}", "--signed")
+        own, other = (
+            ask(fabric, "token", "create", it, f"--read={it}", "--write=*/*")["token"]
+            for it in ["obs", "other"]
+        )
+        assert get(fabric, "d/large")[0] == 401
+        assert get(fabric, "d/large", Authorization=f"Bearer {other}")[0] == 403
+        with pytest.raises(RequestError, match="admin token"):
+            wish = {"path": "d/large", "seen": 0}
+            Client([fabric.url(0)], other).call("dataset-mirror/obs", "want", wish)
+        assert mirrored(fabric) == {}
+        assert get(fabric, "d/large", Authorization=f"Bearer {own}") == (200, LARGE)
+        assert get(fabric, "none", Authorization=f"Bearer {own}")[0] == 404
+
+
+def test_no_read_mixes_two_of_the_origins_versions(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url)
+    answer = begin(fabric, "large")
+    assert answer.read(1000) == LARGE[:1000]
+    led = "large?latest=" + answer.headers["ETag"].strip('"')
+    new = origin.files["large"] = LARGE[::-1]
+    origin.gate.set()
+    with pytest.raises(urllib3.exceptions.ProtocolError):
+        answer.read()
+    until(lambda: get(fabric, "large") == (200, new))
+    assert get(fabric, led, Range="bytes=1000-")[0] == 410
+    resumed = {"Range": "bytes=1000-", "If-Range": answer.headers["ETag"]}
+    assert get(fabric, "large", 0, **resumed) == (200, new)
+
+
+def test_an_origins_error_is_no_absence(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url)
+    assert get(fabric, "000")[0] == 200
+    for number, origin.hook in enumerate(
+        [
+            lambda it: it.answer(500),
+            lambda it: it.answer(403),
+            lambda it: it.answer(200, bytes(9000), cut=100),
+            lambda it: it.answer(429, Retry_After="60"),
+        ],
+        1,
+    ):
+        ask(fabric, "mirror", "sync", "obs")
+        assert get(fabric, f"00{number}")[0] == (503 if number == 4 else 502)
+        assert get(fabric, "000") == (200, origin.files["000"])
+    assert mirrored(fabric).keys() == {"000"}
+
+
+def test_the_files_that_were_checked_longest_ago_make_room(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url, "--max-size=16000", "--public")
+    origin.files["a/b/c"] = bytes(5000)
+    for name in ["000", "a/b/c", "002", "sync", "000", "003", "004"]:
+        if name == "sync":
+            ask(fabric, "mirror", "sync", "obs")
+        else:
+            assert get(fabric, name) == (200, origin.files[name])
+    assert (mirrored(fabric).keys(), origin.reads["000"]) == ({"000", "003", "004"}, 1)
+    status, cause = get(fabric, "large")
+    assert status == 502 and b"--max-size" in cause and not origin.reads["large"]
+    with ThreadPoolExecutor(50) as pool:
+        names = [f"0{it}" for it in range(10, 99)]
+        reads = pool.map(lambda it: get(fabric, it), names)
+        for name, (status, data) in zip(names, reads, strict=True):
+            assert status == 503 or data == origin.files[name]
+    until(lambda: len(mirrored(fabric)) <= 3)
+
+
+def test_a_download_goes_on_when_the_owner_is_killed(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url)
+    owner = Client([fabric.url(0)], fabric.token).placement("dataset-mirror/obs")["owner"]
+    at = next(at for at, it in enumerate(fabric.peers) if it["id"] == owner)
+    answer = begin(fabric, "large", (at + 1) % 5)
+    first = answer.read(1_000_000)
+    fabric.kill(at)
+    until(lambda: origin.reads["large"] == 2)
+    origin.gate.set()
+    assert first + answer.read() == LARGE
+
+
+def test_no_byte_of_a_file_that_is_taken_down_comes_by_another_path(
+    fabric: Fabric, origin: Slow
+) -> None:
+    add(fabric, origin.url)
+    origin.files["twin"] = LARGE
+    assert get(fabric, "twin") == (200, LARGE)
+    ask(fabric, "dataset", "takedown", "obs/twin", "--for-good")
+    until(lambda: get(fabric, "twin")[0] == 410)
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(get, fabric, "large", Range="bytes=0-99")
+        time.sleep(2)
+        origin.gate.set()
+        assert read.result()[0] == 410

@@ -1,0 +1,546 @@
+//! What the role of a mirror that fetches on a miss keeps: who is fetching what, and when each file
+//! was last checked. The dataset alone says which files there are.
+//!
+//! **A path has one fetch at a time, and a reader's wish counts only if none has ended since it looked.**
+
+use crate::errand::{Changes, Edition, Ending, Errand, Order, Report, Terms};
+use crate::{FETCHES, Fault, Mirror, Plan};
+use alloc::string::{String, ToString};
+use alloc::{format, vec::Vec};
+use selvedge_dataset::catalog::{Commit, Draft, Edited, LEASE};
+use selvedge_dataset::{Catalog, Node, Settings};
+use selvedge_role::{Context, Flow, Map, Result, stored};
+use selvedge_types::{Duration, Hash};
+
+const POLL: &str = "poll";
+const COMMIT: &str = "commit";
+const HOLDS: &str = "holds";
+
+/// How many fetches run at once, and how many there may be.
+const RUNNING: usize = 16;
+const WANTED: u64 = 1024;
+/// How many paths are remembered with a file, and how many with none. Strangers choose those.
+const MOST_FILES: u64 = 1_000_000;
+const MOST_OTHERS: u64 = 4096;
+/// The most files that one commit deletes for room.
+const EVICTED: usize = 128;
+/// How many pieces lie together.
+const PAGE: usize = 64;
+
+/// How long an absence and a fault are believed at most, unless the origin has asked for a pause.
+const ABSENT_MS: u64 = 60_000;
+const FAILED_MS: u64 = 2000;
+/// A fetch shares the draft of those that began this much earlier.
+const SHARED_MS: u64 = 10_000;
+/// After so many commits have failed, so have their fetches.
+const COMMITS: u32 = 3;
+
+/// By the hashes of their paths.
+const RECORDS: Map<Hash, Record> = Map::new("r");
+/// The records with no fetch, by whether they have a file and then by their numbers.
+const AGES: Map<(u8, u64), Hash> = Map::new("a");
+const ORDERS: Map<u64, Fetch> = Map::new("f");
+/// By their fetch, and where they begin in its file.
+const PIECES: Map<(u64, u64), Vec<(Hash, u64)>> = Map::new("p");
+
+/// What the origin has last said of a path.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Word {
+    /// Whether it has the file.
+    #[default]
+    Answered,
+    /// What it has is taken down.
+    Banned,
+    /// Nothing.
+    Failed(Fault),
+}
+
+#[stored(closed, crate = selvedge_role)]
+#[derive(Default)]
+struct Record {
+    /// As in a URL.
+    path: String,
+    /// Rises with each fetch that ends.
+    number: u64,
+    held: Option<Edition>,
+    word: Word,
+    /// When that was, and for how long it is believed.
+    checked_ms: u64,
+    good_ms: u64,
+    fetch: Option<u64>,
+}
+
+#[stored(closed, crate = selvedge_role)]
+struct Fetch {
+    path: String,
+    had: Option<Edition>,
+    /// The draft whose pin its chunks have, once it runs.
+    hold: Option<u64>,
+    /// All that has been reported, but for the pieces.
+    report: Report,
+    pieces: usize,
+}
+
+/// How one path stands.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug)]
+pub struct Standing {
+    pub(crate) number: u64,
+    pub(crate) held: Option<Edition>,
+    pub(crate) word: Word,
+    pub(crate) is_due: bool,
+    pub(crate) is_fetching: bool,
+    pub(crate) coming: Option<Edition>,
+}
+
+/// Some pieces of a file that is coming.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug)]
+pub struct Stretch {
+    pub(crate) start: u64,
+    pub(crate) pieces: Vec<(Hash, u64)>,
+    pub(crate) confirmed: u64,
+}
+
+/// What a mirror that fetches on a miss holds.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Held {
+    /// How many files.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// How many more are being fetched or checked.
+    pub wanted: u64,
+}
+
+#[stored(closed, crate = selvedge_role)]
+#[derive(Debug, Default)]
+pub(crate) struct Stock {
+    pub held: Held,
+    others: u64,
+    /// The last number of a fetch or a record, and the last record's that is no longer believed.
+    last: u64,
+    doubted: u64,
+    /// Open drafts, each with its time. They keep fetches' chunks from being freed until a commit.
+    holds: Vec<(Draft, u64)>,
+    /// The size of what failed fetches have stored.
+    unwanted: u64,
+    is_polling: bool,
+    is_committing: bool,
+    /// Whether a commit is due though no file has come.
+    is_asked: bool,
+}
+
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone)]
+struct Batch {
+    epoch: u64,
+    begun: u64,
+    fetches: Vec<(u64, String, Ending)>,
+    evicted: Vec<String>,
+    added: u64,
+    keep: u64,
+    settings: Settings,
+}
+
+fn key_of(path: &str) -> Hash {
+    Hash::of(path.as_bytes())
+}
+
+fn edition_of(ending: &Ending) -> Option<Edition> {
+    if let Ending::Fetched(entry) = ending { Edition::of(&entry.0) } else { None }
+}
+
+fn drop_pieces(cx: &mut Context, id: u64) -> Result {
+    let keys: Vec<_> = PIECES.under(cx, &id).map(|it| Ok(it?.0)).collect::<Result<_>>()?;
+    keys.iter().for_each(|it| _ = PIECES.remove(cx, it));
+    Ok(())
+}
+
+/// The first few fetches that have not ended.
+fn running(cx: &Context) -> Result<Vec<(u64, Fetch)>> {
+    let has_ended = |it: &(u64, Fetch)| it.1.report.ending.is_some();
+    ORDERS.iter(cx).filter(|it| !it.as_ref().is_ok_and(has_ended)).take(RUNNING).collect()
+}
+
+pub(crate) fn stretch(cx: &Context, path: &str, of: Edition, at: u64) -> Result<Option<Stretch>> {
+    let Some(id) = RECORDS.get(cx, &key_of(path))?.and_then(|it| it.fetch) else { return Ok(None) };
+    let Some(fetch) = ORDERS.get(cx, &id)?.filter(|it| it.report.coming == Some(of)) else {
+        return Ok(None);
+    };
+    let page = PIECES.range_rev(cx, (id, 0)..=(id, at)).next().transpose()?;
+    let ((_, start), pieces) = page.unwrap_or_default();
+    Ok(Some(Stretch { start, pieces, confirmed: fetch.report.confirmed }))
+}
+
+impl Stock {
+    /// Takes a record out, or else gives a blank one.
+    fn take(&mut self, cx: &mut Context, path: &str) -> Result<Record> {
+        let Some(record) = RECORDS.get(cx, &key_of(path))? else {
+            return Ok(Record { path: path.into(), ..Record::default() });
+        };
+        RECORDS.remove(cx, &key_of(path));
+        AGES.remove(cx, &(record.held.is_some().into(), record.number));
+        match record.held {
+            Some(it) => {
+                (self.held.files, self.held.bytes) =
+                    (self.held.files - 1, self.held.bytes - it.bytes);
+            }
+            None => self.others -= 1,
+        }
+        Ok(record)
+    }
+
+    fn put(&mut self, cx: &mut Context, record: &Record) -> Result {
+        RECORDS.insert(cx, &key_of(&record.path), record);
+        if record.fetch.is_none() {
+            AGES.insert(cx, &(record.held.is_some().into(), record.number), &key_of(&record.path));
+        }
+        match record.held {
+            Some(it) => {
+                (self.held.files, self.held.bytes) =
+                    (self.held.files + 1, self.held.bytes + it.bytes);
+            }
+            None => self.others += 1,
+        }
+        if self.others > MOST_OTHERS {
+            let oldest = AGES.under(cx, &0).next().transpose()?;
+            if let Some(oldest) = oldest.map(|it| RECORDS.get(cx, &it.1)).transpose()?.flatten() {
+                self.take(cx, &oldest.path)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn standing(&self, cx: &Context, path: &str) -> Result<Standing> {
+        let Record { number, held, word, checked_ms, good_ms, fetch, .. } =
+            RECORDS.get(cx, &key_of(path))?.unwrap_or_default();
+        let is_due = number <= self.doubted || cx.now_ms().abs_diff(checked_ms) >= good_ms;
+        let fetch = fetch.map(|id| ORDERS.get(cx, &id)).transpose()?.flatten();
+        let (is_fetching, coming) = (fetch.is_some(), fetch.and_then(|it| it.report.coming));
+        Ok(Standing { number, held, word, is_due, is_fetching, coming })
+    }
+
+    /// Says whether there was room for the wish.
+    pub fn want(
+        &mut self,
+        cx: &mut Context,
+        path: String,
+        had: Option<Edition>,
+        seen: u64,
+    ) -> Result<bool> {
+        let standing = self.standing(cx, &path)?;
+        if standing.is_fetching || standing.number != seen {
+            return Ok(true);
+        } else if self.held.wanted >= WANTED {
+            return Ok(false);
+        }
+        (self.last, self.held.wanted) = (self.last + 1, self.held.wanted + 1);
+        let record = Record { fetch: Some(self.last), held: had, ..self.take(cx, &path)? };
+        let (hold, report, pieces) = Default::default();
+        ORDERS.insert(cx, &self.last, &Fetch { path, had, hold, report, pieces });
+        self.put(cx, &record)?;
+        self.go_on(cx, Duration::ZERO);
+        Ok(true)
+    }
+
+    /// Ends a fetch, whose change the dataset has by now.
+    fn end(&mut self, cx: &mut Context, id: u64, ending: &Ending, every_ms: u64) -> Result {
+        let Some(fetch) = ORDERS.get(cx, &id)? else { return Ok(()) };
+        ORDERS.remove(cx, &id);
+        drop_pieces(cx, id)?;
+        let (held, word, good_ms) = match ending {
+            Ending::Same => (fetch.had, Word::Answered, every_ms),
+            Ending::Fetched(_) => (edition_of(ending), Word::Answered, every_ms),
+            Ending::Absent => (None, Word::Answered, every_ms.min(ABSENT_MS)),
+            Ending::Banned => (None, Word::Banned, every_ms),
+            Ending::Failed(it) => {
+                (fetch.had, Word::Failed(it.clone()), it.retry_after_ms.max(FAILED_MS))
+            }
+        };
+        if word != Word::Answered {
+            self.unwanted += fetch.report.stored_bytes;
+        }
+        (self.last, self.held.wanted) = (self.last + 1, self.held.wanted - 1);
+        let (path, checked_ms) = (self.take(cx, &fetch.path)?.path, cx.now_ms());
+        let number = self.last;
+        self.put(cx, &Record { path, number, held, word, checked_ms, good_ms, fetch: None })
+    }
+
+    /// Has each file checked at its next read, and a commit made.
+    pub fn doubt(&mut self) {
+        (self.doubted, self.is_asked) = (self.last, true);
+    }
+
+    /// Ends all fetches. Their readers ask again.
+    pub fn reset(&mut self, cx: &mut Context) -> Result {
+        while let Some((id, _)) = ORDERS.first(cx)? {
+            self.end(cx, id, &Ending::Same, 0)?;
+        }
+        self.doubt();
+        self.release(cx)
+    }
+
+    /// Ends the drafts that no fetch needs.
+    fn release(&mut self, cx: &mut Context) -> Result {
+        // Fetches begin in the order of their numbers.
+        let least = ORDERS.first(cx)?.and_then(|it| it.1.hold).unwrap_or(u64::MAX);
+        let spare = usize::from(self.held.wanted > 0);
+        while self.holds.len() > spare && self.holds[0].0.id < least {
+            let (Draft { name, id, .. }, _) = self.holds.remove(0);
+            cx.send(Catalog::of(&name).abandon(name, id, core::mem::take(&mut self.unwanted)));
+        }
+        if self.holds.is_empty() {
+            cx.cancel_timer(HOLDS);
+        }
+        Ok(())
+    }
+
+    pub fn renew(&self, cx: &mut Context) {
+        self.holds.iter().for_each(|it| cx.send(Catalog::of(&it.0.name).renew(it.0.clone())));
+    }
+
+    pub fn go_on(&self, cx: &mut Context, wait: Duration) {
+        if !self.is_polling && self.held.wanted > 0 {
+            cx.set_timer(POLL, wait, Mirror::polling(cx));
+        }
+        if !self.is_committing && self.is_asked {
+            cx.set_timer(COMMIT, wait, Mirror::stocking(cx));
+        }
+    }
+
+    fn plan_poll(&mut self, cx: &mut Context) -> Result<Vec<Order>> {
+        let mut orders = Vec::new();
+        for (id, mut fetch) in running(cx)? {
+            let is_its = |it: &&(Draft, u64)| fetch.hold.is_none_or(|hold| hold == it.0.id);
+            let Some((draft, _)) = self.holds.iter().rfind(is_its) else { continue };
+            if fetch.hold.replace(draft.id).is_none() {
+                ORDERS.insert(cx, &id, &fetch);
+            }
+            let Fetch { path, had, report, pieces, .. } = fetch;
+            orders.push(Order { id, path, pin: draft.pin, had, coming: report.coming, pieces });
+        }
+        Ok(orders)
+    }
+
+    /// Gives a fetch's ending, if it needs no commit.
+    fn on_report(&mut self, cx: &mut Context, mut report: Report) -> Result<Option<Ending>> {
+        let id = report.id;
+        let Some(mut fetch) = ORDERS.get(cx, &id)? else { return Ok(None) };
+        if report.coming.is_some() && report.coming != fetch.report.coming {
+            (fetch.pieces, fetch.report) = (0, Report::default());
+            drop_pieces(cx, id)?;
+        }
+        let last = PIECES.range_rev(cx, (id, 0)..=(id, u64::MAX)).next().transpose()?;
+        let ((_, mut start), mut page) = last.unwrap_or_default();
+        for (at, &piece) in report.pieces.iter().enumerate() {
+            if page.len() == PAGE {
+                start += page.drain(..).map(|it| it.1).sum::<u64>();
+            }
+            page.push(piece);
+            if page.len() == PAGE || at + 1 == report.pieces.len() {
+                PIECES.insert(cx, &(id, start), &page);
+            }
+        }
+        fetch.pieces += core::mem::take(&mut report.pieces).len();
+        // A new owner begins the file again, and readers keep what they have.
+        report.coming = report.coming.or(fetch.report.coming);
+        report.confirmed = report.confirmed.max(fetch.report.confirmed);
+        fetch.report = report;
+        ORDERS.insert(cx, &id, &fetch);
+        Ok(match fetch.report.ending {
+            Some(Ending::Absent | Ending::Banned) if fetch.had.is_none() => fetch.report.ending,
+            Some(Ending::Fetched(_) | Ending::Absent | Ending::Banned) => {
+                self.is_asked = true;
+                None
+            }
+            other => other,
+        })
+    }
+
+    /// Chooses what the next commit puts, and which of the files that were checked longest ago make room.
+    fn plan_batch(&mut self, cx: &Context, max_bytes: u64, batch: &mut Batch) -> Result {
+        let (Held { mut files, mut bytes, .. }, mut has_more) = (self.held, false);
+        for entry in ORDERS.iter(cx) {
+            let (id, Fetch { path, had, report, hold, .. }) = entry?;
+            let Some(ending) = report.ending else { if hold.is_none() { break } else { continue } };
+            let is_under =
+                |a: &str, b: &str| a.strip_prefix(b).is_some_and(|it| it.starts_with('/'));
+            let clashes = |it: &(u64, String, _)| is_under(&it.1, &path) || is_under(&path, &it.1);
+            if batch.fetches.len() == RUNNING || batch.fetches.iter().any(clashes) {
+                has_more = true;
+                break;
+            }
+            let new = edition_of(&ending);
+            files = (files + u64::from(new.is_some())).saturating_sub(had.is_some().into());
+            bytes += new.map_or(0, |it| it.bytes);
+            bytes = bytes.saturating_sub(had.map_or(0, |it| it.bytes));
+            batch.added += report.stored_bytes;
+            batch.fetches.push((id, path, ending));
+        }
+        for entry in AGES.under(cx, &1).take(EVICTED) {
+            if files <= MOST_FILES && bytes <= max_bytes {
+                break;
+            }
+            let Record { path, held, .. } = RECORDS.get(cx, &entry?.1)?.unwrap_or_default();
+            (files, bytes) = (files - 1, bytes.saturating_sub(held.map_or(0, |it| it.bytes)));
+            batch.evicted.push(path);
+        }
+        self.is_asked =
+            has_more || !batch.evicted.is_empty() && (files > MOST_FILES || bytes > max_bytes);
+        Ok(())
+    }
+}
+
+impl Mirror {
+    fn on_miss(&self) -> Option<(&Plan, u64)> {
+        self.plan.as_ref().and_then(|it| Some((it, it.on_miss?)))
+    }
+
+    fn end_fetch(&mut self, cx: &mut Context, id: u64, ending: &Ending) -> Result {
+        self.error = match ending {
+            Ending::Failed(fault) => Some((cx.now_ms(), format!("{:.2000}", fault.cause))),
+            _ => None,
+        };
+        let every_ms = self.period();
+        self.stock.end(cx, id, ending, every_ms)
+    }
+
+    fn on_stocked(&mut self, cx: &mut Context, batch: Batch, made: Result<u64, Fault>) -> Result {
+        self.stock.is_committing = false;
+        let mut wait = Duration::ZERO;
+        match made {
+            Ok(number) => {
+                for path in &batch.evicted {
+                    let record = self.stock.take(cx, path)?;
+                    if record.fetch.is_some() {
+                        self.stock.put(cx, &Record { held: None, ..record })?;
+                    }
+                }
+                for (id, _, ending) in &batch.fetches {
+                    self.end_fetch(cx, *id, ending)?;
+                }
+                if self.epoch == batch.epoch {
+                    (self.success, self.succeeded) = (Some((cx.now_ms(), number)), batch.begun);
+                    (self.error, self.faults) = (None, 0);
+                    self.plan.iter_mut().for_each(|it| it.settings = Settings::default());
+                }
+            }
+            Err(fault) if self.epoch == batch.epoch => {
+                self.faults = self.faults.saturating_add(1);
+                if self.faults >= COMMITS {
+                    wait = Duration::from_millis(FAILED_MS);
+                    self.error = Some((cx.now_ms(), format!("{:.2000}", fault.cause)));
+                    for (id, ..) in &batch.fetches {
+                        self.end_fetch(cx, *id, &Ending::Failed(fault.clone()))?;
+                    }
+                }
+                self.stock.is_asked |= self.faults < COMMITS || self.success.is_none();
+            }
+            Err(_) => {}
+        }
+        self.stock.release(cx)?;
+        self.stock.go_on(cx, wait);
+        Ok(())
+    }
+}
+
+/// Has the first few fetches run, and takes their reports.
+pub(crate) async fn poll(flow: Flow<'_, Mirror>) -> Result {
+    let needs_hold = flow.step("begin", |me, cx| {
+        let first = running(cx)?;
+        let is_due = !me.stock.is_polling && !first.is_empty();
+        me.stock.is_polling |= is_due;
+        let is_old = me.stock.holds.last().is_none_or(|it| cx.now_ms().abs_diff(it.1) > SHARED_MS);
+        Ok(is_due.then(|| is_old && first.iter().any(|it| it.1.hold.is_none())))
+    })?;
+    let Some(needs_hold) = needs_hold else { return Ok(()) };
+    let polled = async {
+        let begin = || flow.call(Catalog::of(flow.name()).begin(flow.name().into()));
+        let hold = if needs_hold { Some(begin().await?) } else { None };
+        let errand = flow.step_with("plan", hold, |me, cx, hold| {
+            if let Some(draft) = hold {
+                me.stock.holds.push((draft, cx.now_ms()));
+                cx.every(HOLDS, LEASE / 4, Mirror::renewal(cx));
+            }
+            let orders = me.stock.plan_poll(cx)?;
+            let terms =
+                |(it, max_bytes): (&Plan, _)| Terms { source: it.source.clone(), max_bytes };
+            Ok(me.on_miss().map(|it| Errand::Poll(terms(it), orders)))
+        })?;
+        let Some(errand) = errand else { return Ok(()) };
+        let reports: Vec<Report> = flow.outside(FETCHES, &errand).await?;
+        flow.step_with("reported", reports, |me, cx, reports| {
+            for report in reports {
+                let id = report.id;
+                if let Some(ending) = me.stock.on_report(cx, report)? {
+                    me.end_fetch(cx, id, &ending)?;
+                }
+            }
+            Ok(())
+        })
+    };
+    let fault = polled.await.err().map(|it| Fault::new(it.to_string()));
+    flow.step_with("end", fault, |me, cx, fault| {
+        me.stock.is_polling = false;
+        if let Some(fault) = fault {
+            for (id, _) in running(cx)? {
+                me.end_fetch(cx, id, &Ending::Failed(fault.clone()))?;
+            }
+        }
+        me.stock.release(cx)?;
+        me.stock.go_on(cx, Duration::ZERO);
+        Ok(())
+    })
+}
+
+/// Commits what has been fetched.
+pub(crate) async fn stock_up(flow: Flow<'_, Mirror>) -> Result {
+    let batch = flow.step("plan", |me, cx| {
+        let Some((plan, max_bytes)) = me.on_miss().filter(|_| !me.stock.is_committing) else {
+            return Ok(None);
+        };
+        let (keep, settings) = (plan.keep.unwrap_or(1), plan.settings);
+        let (epoch, begun, (fetches, evicted, added)) = (me.epoch, me.begun, Default::default());
+        let mut batch = Batch { epoch, begun, fetches, evicted, added, keep, settings };
+        me.stock.is_committing = true;
+        me.stock.plan_batch(cx, max_bytes, &mut batch).map(|()| Some(batch))
+    })?;
+    let Some(batch) = batch else { return Ok(()) };
+    let made = commit(flow, &batch).await.unwrap_or_else(|it| Err(Fault::new(it.to_string())));
+    flow.step_with("end", (batch, made), |me, cx, (batch, made)| me.on_stocked(cx, batch, made))
+}
+
+async fn commit(flow: Flow<'_, Mirror>, batch: &Batch) -> Result<Result<u64, Fault>> {
+    let (draft, root) = crate::role::open_draft(flow).await?;
+    let (mut puts, mut delete) = (Vec::new(), batch.evicted.clone());
+    for (_, path, ending) in batch.fetches.clone() {
+        match ending {
+            Ending::Fetched(entry) => puts.push((path, entry)),
+            _ => delete.push(path),
+        }
+    }
+    let oldest_change =
+        Some(puts.iter().map(|it| it.1.0.modified.seconds).fold(i64::MAX, i64::min));
+    let errand = Errand::Lay(Changes { pin: draft.pin, root, puts, delete });
+    let laid: Result<(Node, u64), Fault> = flow.outside(FETCHES, &errand).await?;
+    let is_wanted = flow.step_with("laid", batch.epoch, |me, _, epoch| Ok(me.epoch == epoch))?;
+    let (root, pages) = match laid {
+        Ok(laid) if is_wanted => laid,
+        // The draft ends with its lease.
+        other => return Ok(other.and(Err(Fault::new("the mirror has changed")))),
+    };
+    let parent = draft.base.map_or(0, |it| it.number);
+    let commit = Commit {
+        added: batch.added + pages,
+        keep: Some(batch.keep),
+        settings: batch.settings,
+        oldest_change,
+        allows_empty: true,
+        edited: Some(Edited { parent, digest: root.hash }),
+        ..Commit::of(draft, root)
+    };
+    Ok(Ok(flow.call(Catalog::of(flow.name()).commit(commit)).await?.number))
+}

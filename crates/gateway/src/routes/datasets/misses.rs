@@ -1,0 +1,115 @@
+//! The files under `latest/` of a mirror that fetches on a miss.
+//!
+//! Its versions come and go with each miss. So `latest` leads to no number, but to the file's edition.
+
+use super::{Peer, downloads, file, parameter};
+use crate::Gateway;
+use crate::error::Error;
+use crate::questions::Asker;
+use crate::reply::{self, Reply};
+use crate::routes::conditions::{etag, unchanged};
+use crate::routes::files;
+use crate::routes::ranges::{self, Rules};
+use futures_util::{StreamExt, TryStreamExt};
+use hyper::{StatusCode, header, http::request::Parts};
+use selvedge_dataset::{Address, Dataset, Datasets, Entry, Kind, escape};
+use selvedge_mirror::{Edition, Found, Reader};
+use selvedge_types::Duration;
+
+/// Gives `None` unless the dataset is such a mirror. `kept` is the file that it has at the address.
+pub async fn reply(
+    gateway: &Gateway,
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    (address, dataset): (&Address, &Dataset),
+    kept: Option<Entry>,
+) -> Result<Option<Reply>, Error> {
+    let (name, path) = (address.name.clone(), address.path.clone());
+    let role = Asker(gateway.questions.clone(), None);
+    let reader = Reader { datasets: datasets.clone(), role, name, path };
+    let asked = parameter(head, "latest=");
+    let is_asked = |it: Edition| asked.as_deref() == Some(it.mark.to_string().as_bytes());
+    let wants_parts = head.uri.query() == Some("parts") && !datasets.0.is_for_stranger;
+    // Only the whole of a file shows whether it is one that has been taken down.
+    let streams = !wants_parts && datasets.0.view.takedowns() == 0;
+    let found = match kept {
+        Some(it) if Edition::of(&it).is_some_and(is_asked) => {
+            Some(Found::Kept(dataset.clone(), it))
+        }
+        kept => reader.open(kept.map(|it| (dataset.clone(), it)), streams).await?,
+    };
+    let changed = || {
+        let cause = format!("{address} has changed at the origin; read it again from its start");
+        Error::new(StatusCode::GONE, "retired", cause)
+    };
+    let (dataset, kept, edition) = match found {
+        None | Some(Found::Absent) if asked.is_some() => return Err(changed()),
+        None => return Ok(None),
+        Some(Found::Absent) => {
+            return Err(Error::not_found(format!("the origin has no {address}")));
+        }
+        Some(Found::Failed(fault)) => {
+            let cause = format!("{address} could not be fetched: {}", fault.cause);
+            return Err(match fault.retry_after_ms {
+                0 => Error::new(StatusCode::BAD_GATEWAY, "origin_failed", cause),
+                pause => Error::refused(cause, Duration::from_millis(pause)),
+            });
+        }
+        Some(Found::Coming(edition)) => (dataset.clone(), None, edition),
+        Some(Found::Kept(dataset, entry)) => {
+            let edition = Edition::of(&entry).expect("it is a file");
+            (dataset, Some(entry), edition)
+        }
+    };
+    if !dataset.is_public && datasets.0.is_for_stranger {
+        return Err(downloads::closed(&dataset.name));
+    }
+    let leaf = address.path.rsplit(|&it| it == b'/').next().unwrap_or_default();
+    let mut reply = match &kept {
+        Some(Entry { kind: Kind::File(it), .. }) if wants_parts => {
+            file::parts_of(it, Some(edition.mark))
+        }
+        _ if asked.is_none() => {
+            super::latest::lead(&format!("./{}", escape(leaf)), &format!("={}", edition.mark))
+        }
+        _ if !is_asked(edition) => return Err(changed()),
+        _ => {
+            let mut reply = send(reader, head, &dataset, kept, edition, leaf).await?;
+            reply.headers_mut().insert(header::ETAG, reply::header(etag(edition.mark)));
+            file::name_as(&mut reply, leaf);
+            reply
+        }
+    };
+    super::label(&mut reply, &dataset, true);
+    Ok(Some(reply))
+}
+
+async fn send(
+    reader: Reader<Peer, Asker>,
+    head: &Parts,
+    dataset: &Dataset,
+    kept: Option<Entry>,
+    edition: Edition,
+    leaf: &[u8],
+) -> Result<Reply, Error> {
+    let datasets = reader.datasets.clone();
+    if let Some(Entry { kind: Kind::File(it), .. }) = &kept {
+        datasets.check_not_banned(it).await?;
+    }
+    if let Some(reply) = unchanged(head, edition.mark)? {
+        return Ok(reply);
+    }
+    let wanted = |rules| ranges::wanted(head, &[etag(edition.mark)], edition.bytes, rules);
+    if let Some(entry @ Entry { kind: Kind::File(it), .. }) = &kept {
+        return file::send(&datasets, head, dataset, entry, it, wanted(Rules::Web)?).await;
+    }
+    let (mut reply, range) = ranges::begin(wanted(Rules::Files)?.pop(), edition.bytes);
+    reply
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, reply::header(file::kind_of(leaf).to_string()));
+    let pieces =
+        reader.read(edition, range, file::window(&datasets, &mut reply)).err_into().boxed();
+    let pieces = downloads::until(datasets.0.handle.clone(), |view| view.takedowns() > 0, pieces);
+    let pieces = downloads::while_allowed(&datasets, &dataset.name, pieces);
+    files::stream(head, edition.mark, reply, pieces).await
+}
