@@ -5,11 +5,12 @@ use crate::error::Error;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use hyper::{Method, StatusCode, header::AUTHORIZATION, http::request::Parts};
 use selvedge_access::{Need, authorise};
-use selvedge_live::{PeerHandle, named};
+use selvedge_live::{PeerHandle, TokenDigests, named};
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::token::Principal;
 use std::borrow::Cow;
+use tokio::sync::watch;
 
 /// What a request's token allows.
 pub struct Granted(Principal);
@@ -18,7 +19,7 @@ fn unauthorized(cause: impl ToString) -> Error {
     Error::new(StatusCode::UNAUTHORIZED, "unauthorized", cause)
 }
 
-fn token_of(request: &Parts) -> Option<Cow<'_, str>> {
+pub fn token_of(request: &Parts) -> Option<Cow<'_, str>> {
     let (scheme, value) = request.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {
         return Some(value.trim().into());
@@ -31,19 +32,22 @@ fn token_of(request: &Parts) -> Option<Cow<'_, str>> {
     })
 }
 
-impl Granted {
-    /// Checks the token of `request`.
-    pub async fn to(request: &Parts, gateway: &Gateway) -> Result<Granted, Error> {
-        let token = token_of(request);
-        let token =
-            token.ok_or_else(|| unauthorized("send the header Authorization: Bearer TOKEN"))?;
-        let Some(id) = named::id_of(&token) else {
-            let access = gateway.tokens.borrow().access(token.as_bytes());
+/// What tokens are checked against.
+#[derive(Clone)]
+pub struct Keyring {
+    pub peer: PeerHandle,
+    pub tokens: watch::Receiver<TokenDigests>,
+}
+
+impl Keyring {
+    pub async fn check(&self, token: &str) -> Result<Granted, Error> {
+        let Some(id) = named::id_of(token) else {
+            let access = self.tokens.borrow().access(token.as_bytes());
             let access =
                 access.ok_or_else(|| unauthorized("the token is not one of this fabric's"))?;
             return Ok(Granted(Principal::new(access, |_| None)));
         };
-        match gateway.peer.execute(Operation::Identify(id)).await {
+        match self.peer.execute(Operation::Identify(id)).await {
             Ok(Done::Report(grant)) => {
                 let grant = serde_json::from_slice(&grant).expect("this process wrote it");
                 Ok(Granted(Principal::Named(id, grant)))
@@ -52,6 +56,16 @@ impl Granted {
             Err(Failure::Forbidden(cause)) => Err(unauthorized(cause)),
             Err(failure) => Err(failure.into()),
         }
+    }
+}
+
+impl Granted {
+    /// Checks the token of `request`.
+    pub async fn to(request: &Parts, gateway: &Gateway) -> Result<Granted, Error> {
+        let token = token_of(request);
+        let token =
+            token.ok_or_else(|| unauthorized("send the header Authorization: Bearer TOKEN"))?;
+        gateway.keyring.check(&token).await
     }
 
     /// What anybody may ask for. Its user sees to it that only public data is shown.

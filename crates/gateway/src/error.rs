@@ -106,6 +106,18 @@ impl Error {
             .with(ALLOW, HeaderValue::from_static(allowed))
     }
 
+    /// Whether another try may end otherwise.
+    pub fn may_pass(&self) -> bool {
+        [StatusCode::SERVICE_UNAVAILABLE, StatusCode::GATEWAY_TIMEOUT].contains(&self.status)
+    }
+
+    /// All of it, for where an answer's head has gone already.
+    pub fn json(&self) -> Vec<u8> {
+        let all =
+            json!({ "status": self.status.as_u16(), "error": self.code, "cause": self.cause });
+        all.to_string().into()
+    }
+
     pub fn into_reply(self) -> Reply {
         let mut body = json!({ "error": self.code, "cause": self.cause });
         if let Some(stamp) = self.stamp {

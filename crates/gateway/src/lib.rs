@@ -9,6 +9,7 @@ mod certificate;
 mod connections;
 mod error;
 mod metrics;
+mod origins;
 mod parting;
 mod patron;
 mod public;
@@ -23,6 +24,7 @@ mod upload;
 
 pub use certificate::https;
 pub use connections::Budgets;
+pub use origins::Origin;
 pub use server::Server;
 
 use connections::Connections;
@@ -38,7 +40,8 @@ use tokio::sync::{OnceCell, watch};
 /// What requests are served from.
 pub struct Gateway {
     peer: PeerHandle,
-    tokens: watch::Receiver<TokenDigests>,
+    keyring: auth::Keyring,
+    origins: Vec<Origin>,
     registry: Registry,
     connections: Arc<Connections>,
     cap: Option<capped::Cap>,
@@ -65,8 +68,9 @@ impl Gateway {
             questions: Arc::new(questions::Questions::new(peer.clone())),
             views: OnceCell::new(),
             threads: threads::Threads::default(),
+            keyring: auth::Keyring { peer: peer.clone(), tokens: watch::channel(tokens).1 },
+            origins: Vec::new(),
             peer,
-            tokens: watch::channel(tokens).1,
             registry,
             connections: Arc::new(Connections::new(Budgets::default())),
             cap: None,
@@ -84,7 +88,7 @@ impl Gateway {
 
     /// Has it accept whichever tokens were last sent.
     pub fn following(self, tokens: watch::Receiver<TokenDigests>) -> Gateway {
-        Gateway { tokens, ..self }
+        Gateway { keyring: auth::Keyring { tokens, ..self.keyring }, ..self }
     }
 
     /// Sets whether anyone may read chunks and files without a token.

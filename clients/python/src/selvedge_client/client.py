@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from pathlib import Path
 from typing import IO, Any, Literal, Self, TypedDict, cast
@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 from blake3 import blake3
 
-from . import answers
+from . import answers, watches
 from .answers import Reply
 from .archive import UnreadableError
 from .datasets import Datasets
@@ -119,6 +119,17 @@ class Client:
                     raise
                 cause = f"this try was refused, but an earlier one may have run: {refusal}"
                 raise UnknownOutcomeError(cause, key) from refusal
+
+    def watch(
+        self, role: str, method: str, arguments: Mapping[str, object] | None = None
+    ) -> Generator[Any, None, None]:
+        """Yields a read-only method's result, and again whenever it has changed.
+
+        It may leave a result out, and never goes back to an earlier state.
+        """
+        body = json.dumps(dict(arguments or {}), allow_nan=False).encode()
+        path = f"/v1/roles/{_role_path(role)}/{segment(method)}"
+        return watches.watch(self._transport, path, body)
 
     def roles(self, kind: str | None = None) -> Iterator[dict[str, Any]]:
         """Yields the roles that have state, in order of address."""

@@ -5,7 +5,7 @@ import os
 import tempfile
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
@@ -17,7 +17,7 @@ from urllib.parse import urlencode
 
 from urllib3 import BaseHTTPResponse
 
-from . import answers, ranges
+from . import answers, ranges, watches
 from .archive import TEXT, Archive, ChangedError, Tree, UnreadableError
 from .copies import Copy, Entry, sync
 from .errors import RefusedError, RequestError
@@ -190,6 +190,11 @@ class Datasets:
     def versions(self, name: str) -> Iterator[dict[str, Any]]:
         """Yields a dataset's kept versions, from the oldest."""
         return self._rows(f"/d/{segment(name)}/", "versions")
+
+    def watch(self, name: str, after: int | None = None) -> Generator[dict[str, Any], None, None]:
+        """Yields the latest version, or the kept ones `after` a number, and then each new one."""
+        last = "" if after is None else str(int(after))
+        return watches.watch(self._transport, f"/d/{segment(name)}/", last=last)
 
     def ls(self, address: str) -> Iterator[dict[str, Any]]:
         """Yields a folder's entries, all from one version."""

@@ -96,6 +96,10 @@ class Transport:
         """Closes the idle connections."""
         self._pool.clear()
 
+    def move_on(self) -> None:
+        """Has the next request begin with another peer."""
+        self._current += 1
+
     def request(
         self,
         method: str,
@@ -107,12 +111,14 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         is_stamped: bool = False,
         is_commit: bool = False,
+        is_watch: bool = False,
     ) -> T:
         """Gives what `read` makes of a success.
 
         An answer that `read` finds wrong sends it on, until every peer has given one.
         If it `is_stamped`, a try that is held up on its way is refused.
         A commit may take as long as a large body, and no refusal speaks for its earlier tries.
+        A watch only reads, and its body is left for the caller.
         """
         headers = {**self._authorization, "Accept": "application/json", **(headers or {})}
         if key is not None:
@@ -125,6 +131,7 @@ class Transport:
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
         deadline, not_before = None, [0.0] * len(self._peers)
         wrong: dict[str, str] = {}
+        only_reads = method == "GET" or is_watch
         while True:
             peer = self._peers[turn % len(self._peers)]
             try:
@@ -134,7 +141,8 @@ class Transport:
                 response = send("GET", peer + "/v1/stamp") if is_stamped else None
                 if response is None or response.status < HTTPStatus.MULTIPLE_CHOICES:
                     stamped = headers | _stamp_in(response)
-                    response = send(method, peer + path, body=_blocks(body), headers=stamped)
+                    send = partial(send, headers=stamped, preload_content=not is_watch)
+                    response = send(method, peer + path, body=_blocks(body))
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return read(response)
                 error = _error_of(response)
@@ -146,7 +154,7 @@ class Transport:
                         or error.status == HTTPStatus.PRECONDITION_FAILED
                         or (key and not _speaks_for_the_key(response, error))
                     )
-                    if (error.code == FOREIGN and method != "GET") or (may_have_run and is_partial):
+                    if (error.code == FOREIGN and not only_reads) or (may_have_run and is_partial):
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
                 may_have_run |= error.code != "refused"
@@ -166,7 +174,7 @@ class Transport:
             turn, wait = _next_turn(turn, [max(at - now, 0) for at in not_before])
             is_futile = wrong.keys() >= {*self._peers}
             if is_futile or now >= deadline or wait > max(deadline - now, SHORT_WAIT):
-                if wrong and method == "GET":
+                if wrong and only_reads:
                     raise WrongAnswerError("; ".join(wrong.values()))
                 raise UnknownOutcomeError(cause, key) if may_have_run else RefusedError(cause)
             self._current = turn

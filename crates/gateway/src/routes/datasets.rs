@@ -204,6 +204,14 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         Some(refusal) => datasets.resolve_public(name, number).await?.ok_or(refusal)?,
         None => datasets.resolve(name, number).await?,
     };
+    if super::watches::is_asked(head) {
+        return match version.is_empty() {
+            true => Box::pin(super::watches::dataset(gateway, on, head, &granted, name)).await,
+            false => {
+                Err(Error::invalid(format!("only a whole dataset is watched: /d/{name}/?watch")))
+            }
+        };
+    }
     if version.is_empty() {
         return Box::pin(versions(&datasets, head, &dataset)).await;
     }

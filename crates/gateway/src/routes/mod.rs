@@ -19,13 +19,14 @@ mod publishing;
 mod ranges;
 mod roles;
 pub mod s3;
+mod watches;
 
 use crate::auth::Granted;
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::upload::Upload;
-use crate::{Gateway, public};
+use crate::{Gateway, origins, public};
 use given::{Given, unless_paused};
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
@@ -62,7 +63,9 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let is_anonymous = (is_public || is_dataset) && !head.headers.contains_key(AUTHORIZATION);
     let body = Upload::new(body, gateway.connections.charge_upload(on));
     on.set_transfer(false);
+    let page = gateway.page_of(&head);
     let answer = match is_anonymous {
+        _ if let Some(reply) = page.as_ref().and_then(|_| origins::preflight(&head)) => Ok(reply),
         _ if is_dataset => {
             exchange.route = if count > 2 { "dataset_get" } else { "datasets" };
             Ok(Box::pin(datasets::answer(gateway, on, &head)).await)
@@ -87,6 +90,9 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let mut reply = reply::charged(answer.unwrap_or_else(Error::into_reply), charge);
     if is_public {
         public::share(&mut reply);
+    }
+    if let Some(page) = page {
+        origins::share(&mut reply, page);
     }
     gateway.metrics.observe(exchange, &head.method, reply)
 }
@@ -188,6 +194,11 @@ async fn route(
                 chunks::read_for(head),
             )
             .await
+        }
+        ["v1", "roles", kind, name, method] if watches::is_asked(head) => {
+            let (role, method) = (parse_role(kind, name)?, &decode(method)?);
+            is("watch", "GET, POST", Need::to_call(Right::Read, &role, method))?;
+            Box::pin(roles::watch(gateway, granted, head, role, method, body)).await
         }
         ["v1", "roles", kind, name, method] => {
             let (role, method) = (parse_role(kind, name)?, &decode(method)?);

@@ -1,6 +1,6 @@
 //! Calling roles.
 
-use super::{Answer, given::Given, keys};
+use super::{Answer, given::Given, keys, watches};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
@@ -25,6 +25,35 @@ pub fn right_for(gateway: &Gateway, granted: &Granted, role: &RoleId, method: &s
         true => Right::Read,
         false => Right::Write,
     }
+}
+
+pub async fn watch(
+    gateway: &Gateway,
+    granted: Granted,
+    head: &Parts,
+    role: RoleId,
+    method: &str,
+    mut body: Upload,
+) -> Answer {
+    #[derive(serde::Deserialize)]
+    struct Query {
+        args: Option<String>,
+    }
+    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
+    let Query { args } = query.map_err(Error::invalid)?;
+    let args = match (args, body.read("an argument", MAX_MESSAGE_BYTES).await?) {
+        (Some(_), body) if !body.is_empty() => {
+            Err(Error::invalid("give args or a body, not both"))?
+        }
+        (args, body) => args.map_or(body, Into::into),
+    };
+    let invocation = Invocation { role, method: method.into(), args };
+    if gateway.registry.is_query(invocation.role.kind(), method) == Some(false)
+        || invocation.is_control()
+    {
+        return Err(Error::invalid(format!("{method} is not read-only, so it can't be watched")));
+    }
+    watches::method(gateway, body.connection(), head, &granted, invocation).await
 }
 
 pub async fn call(

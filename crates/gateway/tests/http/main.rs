@@ -142,7 +142,12 @@ async fn every_described_read_is_served_with_its_fields() {
         let path = path.replace("{dataset}", "obs").replace("{version}/{path}", "1/");
         let headers =
             [&fabric.bearer(selvedge_types::net::Access::Admin), "accept: application/json"];
-        let answer = fabric.send(&format!("GET {path}"), &headers, "").await;
+        // A watch has no end to wait for.
+        let line = match path.strip_suffix("{method}") {
+            Some(role) => format!("HEAD {role}read?watch"),
+            None => format!("GET {path}"),
+        };
+        let answer = fabric.send(&line, &headers, "").await;
         assert_eq!(answer.status, 200, "{path}");
         let schema = &get["responses"]["200"]["content"]["application/json"]["schema"];
         for field in schema["required"].as_array().into_iter().flatten() {

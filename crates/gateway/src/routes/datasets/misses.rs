@@ -25,7 +25,7 @@ pub async fn reply(
     kept: Option<Entry>,
 ) -> Result<Option<Reply>, Error> {
     let (name, path) = (address.name.clone(), address.path.clone());
-    let role = Asker(gateway.questions.clone(), None);
+    let role = gateway.asker(None);
     let reader = Reader { datasets: datasets.clone(), role, name, path };
     let asked = parameter(head, "latest=");
     let is_asked = |it: Edition| asked.as_deref() == Some(it.mark.to_string().as_bytes());

@@ -243,6 +243,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
         .following(accepted)
         .behind(options.proxies.clone().unwrap_or_default())
+        .allowing(options.allow_origin.clone().unwrap_or_default())
         .with_max_upload(options.max_upload.map(|rate| rate.0))
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));

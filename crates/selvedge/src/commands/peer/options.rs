@@ -73,6 +73,11 @@ pub struct Options {
     // journal entry.
     #[arg(long, env = "SELVEDGE_PEER_PUBLIC_READS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub public_reads: Option<bool>,
+    /// Lets web pages of these origins, such as https://app.example or *, call the gateway with a token.
+    // Gains dashboards that are served elsewhere. Off, since any page that a user on your network opens
+    // could then reach the gateway. Turn it on for your own pages. See journal/decisions/disks/watches.md.
+    #[arg(long, env = "SELVEDGE_PEER_ALLOW_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
+    pub allow_origin: Option<Vec<selvedge_gateway::Origin>>,
     /// Lets mirrors read origins at private addresses, such as loopback or 10.0.0.0/8.
     // Gains origins on your own network. Off, since the fabric's admin, or an origin's redirect, could
     // then read any service that this host reaches. Turn it on for all peers of a fabric that mirrors
@@ -155,6 +160,7 @@ impl Options {
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
             public_reads: self.public_reads.or(file.public_reads),
             private_origins: self.private_origins.or(file.private_origins),
+            allow_origin: self.allow_origin.or(file.allow_origin),
             proxies: self.proxies.or(file.proxies),
             max_links: self.max_links.or(file.max_links),
             site_line: self.site_line.or(file.site_line),

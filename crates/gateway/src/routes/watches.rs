@@ -1,0 +1,227 @@
+//! `?watch`: server-sent events, as a read-only method's answer changes or a dataset gets versions.
+//!
+//! **Each event is from a linearizable read that began after the last event's had ended.** So a watch
+//! never goes back, and neither the fabric nor a gateway keeps anything that a failover could lose.
+
+use super::Answer;
+use crate::Gateway;
+use crate::auth::{Granted, Keyring};
+use crate::connections::Connection;
+use crate::error::Error;
+use crate::questions::Asker;
+use crate::reply;
+use futures_util::{StreamExt, stream};
+use http_body_util::{BodyExt, Either, StreamBody};
+use hyper::body::Frame;
+use hyper::header::HeaderValue;
+use hyper::http::request::Parts;
+use selvedge_dataset::{Catalog, Datasets, Described, Fabric, Store, Version};
+use selvedge_types::operation::{Invocation, Operation, RoleError};
+use selvedge_types::{Bytes, Duration, Hash};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use tokio::time::Instant;
+
+/// The time between two reads doubles from the first of these to the second, while nothing changes.
+const SOONEST: Duration = Duration::from_millis(32);
+const LATEST: Duration = Duration::from_millis(512);
+/// A watch whose reads succeed is never silent for much longer than this, and its token is checked as often.
+const PULSE: Duration = Duration::from_secs(4);
+/// One whose reads have failed for so long ends, so that its client tries another gateway.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// About what a watch holds, beside an answer.
+const HELD_BYTES: usize = 16 << 10;
+
+static CLOCK: LazyLock<(Instant, RandomState)> =
+    LazyLock::new(|| (Instant::now(), RandomState::new()));
+
+pub fn is_asked(head: &Parts) -> bool {
+    head.uri.query().is_some_and(|it| it.split('&').any(|it| it.split('=').next() == Some("watch")))
+}
+
+fn last_id(head: &Parts) -> Option<&str> {
+    head.headers.get("last-event-id")?.to_str().ok().filter(|it| !it.is_empty())
+}
+
+/// JSON has line breaks only where a space will do.
+fn event(fields: std::fmt::Arguments, json: &[u8]) -> Vec<u8> {
+    let data = json.iter().map(|&it| if matches!(it, b'\n' | b'\r') { b' ' } else { it });
+    format!("{fields}\ndata: ").bytes().chain(data).chain(*b"\n\n").collect()
+}
+
+/// What is watched.
+trait Subject: Send + 'static {
+    /// The events that are due.
+    fn read(&mut self) -> impl Future<Output = Result<Vec<u8>, Error>> + Send;
+}
+
+struct Method {
+    asker: Asker,
+    invocation: Invocation,
+    /// The last answer, and its id, which stands for its bytes.
+    answer: Option<Result<Bytes, RoleError>>,
+    id: Option<String>,
+}
+
+impl Subject for Method {
+    async fn read(&mut self) -> Result<Vec<u8>, Error> {
+        let query = Operation::Query(self.invocation.clone());
+        let (_, answer) = self.asker.execute(query).await?.into_reply()?;
+        if self.answer.as_ref() == Some(&answer) {
+            return Ok(Vec::new());
+        }
+        let (name, json) = match answer.clone() {
+            Ok(json) => ("", json),
+            // It may say yes later.
+            Err(no @ RoleError::Rejected(_)) => {
+                ("event: rejected\n", Error::from(no).json().into())
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let id = format!("{:.32}", Hash::of(&[name.as_bytes(), &json].concat()).to_string());
+        let is_new = self.id.replace(id.clone()).is_none_or(|it| it != id);
+        self.answer = Some(answer);
+        Ok(if is_new { event(format_args!("{name}id: {id}"), &json) } else { Vec::new() })
+    }
+}
+
+struct Versions {
+    datasets: Datasets<Asker>,
+    name: String,
+    is_for_stranger: bool,
+    /// The last that the client has had.
+    number: Option<u64>,
+}
+
+impl Subject for Versions {
+    async fn read(&mut self) -> Result<Vec<u8>, Error> {
+        let Versions { datasets, name, .. } = &*self;
+        let latest = match self.is_for_stranger {
+            true => datasets.resolve_public(name, None).await?,
+            false => Some(datasets.resolve(name, None).await?),
+        };
+        let latest = latest.ok_or_else(|| super::datasets::downloads::closed(name))?.version;
+        let mut new = match self.number {
+            Some(had) if had >= latest.number => Vec::new(),
+            Some(had) if had + 1 < latest.number => {
+                datasets.0.call(Catalog::of(name).versions(name.clone(), had)).await?
+            }
+            _ => vec![latest],
+        };
+        // What came since may have come after the dataset was made private.
+        new.retain(|it| it.number <= latest.number);
+        self.number = new.last().map(|it| it.number).or(self.number);
+        let json = |it: &Version| serde_json::to_vec(&Described(it)).expect("it is plain data");
+        Ok(new.iter().flat_map(|it| event(format_args!("id: {}", it.number), &json(it))).collect())
+    }
+}
+
+pub async fn method(
+    gateway: &Gateway,
+    on: &Connection,
+    head: &Parts,
+    granted: &Granted,
+    invocation: Invocation,
+) -> Answer {
+    let (phase, asker) = (CLOCK.1.hash_one(&invocation), gateway.asker(Some(granted.access())));
+    let subject = Method { asker, invocation, answer: None, id: last_id(head).map(String::from) };
+    begin(gateway, on, head, phase, subject).await
+}
+
+pub async fn dataset(
+    gateway: &Gateway,
+    on: &Connection,
+    head: &Parts,
+    granted: &Granted,
+    name: &str,
+) -> Answer {
+    let number = last_id(head).map(str::parse).transpose();
+    let subject = Versions {
+        datasets: Datasets(gateway.asker(Some(granted.access()))),
+        name: name.into(),
+        is_for_stranger: crate::auth::token_of(head).is_none(),
+        number: number.map_err(|_| Error::invalid("Last-Event-ID is not a version's number"))?,
+    };
+    begin(gateway, on, head, CLOCK.1.hash_one(name), subject).await
+}
+
+struct Watch<S> {
+    subject: S,
+    token: Option<String>,
+    keyring: Keyring,
+    is_closing: Arc<AtomicBool>,
+    /// Equal watches read at the same moments, and so share their reads. Others are spread out.
+    phase: u64,
+    pause: Duration,
+}
+
+impl<S: Subject> Watch<S> {
+    /// The next events, or a comment that shows that there are none.
+    async fn next(&mut self, checked: &mut Instant) -> Result<Vec<u8>, Error> {
+        let began = Instant::now();
+        loop {
+            let (period, now) =
+                (self.pause.as_millis() as u64, CLOCK.0.elapsed().as_millis() as u64);
+            let due = now + period - now.wrapping_add(self.phase) % period;
+            tokio::time::sleep_until(CLOCK.0 + Duration::from_millis(due)).await;
+            self.pause = LATEST.min(2 * self.pause);
+            if self.is_closing.load(Relaxed) {
+                return Err(Error::refused("the peer is stopping: use another", Duration::ZERO));
+            }
+            let read = async {
+                if let Some(token) = self.token.as_deref().filter(|_| checked.elapsed() >= PULSE) {
+                    self.keyring.check(token).await?;
+                    *checked = Instant::now();
+                }
+                self.subject.read().await
+            };
+            match read.await {
+                Ok(events) if !events.is_empty() => {
+                    self.pause = SOONEST;
+                    return Ok(events);
+                }
+                Ok(_) if began.elapsed() >= PULSE => return Ok(b":\n\n".into()),
+                Err(error) if !error.may_pass() || began.elapsed() >= PATIENCE => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+async fn begin(
+    gateway: &Gateway,
+    on: &Connection,
+    head: &Parts,
+    phase: u64,
+    mut subject: impl Subject,
+) -> Answer {
+    // A peer's removal does not wait for what never ends.
+    on.set_transfer(false);
+    gateway.check_staying()?;
+    // Some clients show nothing of an answer before its first byte.
+    let first = [&b":\n\n"[..], &subject.read().await?].concat();
+    let mut reply = reply::bytes("text/event-stream", "");
+    reply.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+    reply.extensions_mut().insert(reply::Holds((HELD_BYTES + 2 * first.len()) as u64));
+    let watch = Watch {
+        subject,
+        token: crate::auth::token_of(head).map(Into::into),
+        keyring: gateway.keyring.clone(),
+        is_closing: gateway.is_closing.clone(),
+        phase,
+        pause: SOONEST,
+    };
+    let later = stream::unfold(Some((watch, Instant::now())), async |state| {
+        let (mut watch, mut checked) = state?;
+        Some(match watch.next(&mut checked).await {
+            Ok(events) => (events, Some((watch, checked))),
+            Err(error) => (event(format_args!("event: end"), &error.json()), None),
+        })
+    });
+    let frames = stream::iter([first]).chain(later).map(|it| Ok(Frame::data(Bytes::from(it))));
+    *reply.body_mut() = Either::Right(StreamBody::new(frames).boxed_unsync());
+    Ok(reply)
+}
