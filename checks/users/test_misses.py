@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 import urllib3
 from selvedge_client import Client, RequestError
+from selvedge_client.fs import SelvedgeFileSystem
 
 from .conftest import LIMIT_S, Fabric
 from .test_origins import (
@@ -161,6 +162,18 @@ def test_no_read_mixes_two_of_the_origins_versions(fabric: Fabric, origin: Slow)
     assert get(fabric, "large", 0, **resumed) == (200, new)
 
 
+def test_only_the_origin_calls_a_path_absent(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url)
+    assert POOL.request("GET", f"{fabric.url(0)}/d/obs/1/000").status == 400
+    assert POOL.request("GET", f"http://{fabric.peers[0]['s3']}/obs/1/000").status == 400
+    system = SelvedgeFileSystem(folder=fabric.folder)
+    assert all(system.cat_file(f"obs/{it}") == origin.files[it] for it in ["000", "001", "000"])
+    assert not system.exists("obs/none")
+    origin.hook = lambda it: it.answer(500)
+    with pytest.raises(RequestError, match="origin_failed"):
+        system.exists("obs/002")
+
+
 def test_an_origins_error_is_no_absence(fabric: Fabric, origin: Slow) -> None:
     add(fabric, origin.url)
     assert get(fabric, "000")[0] == 200
@@ -187,7 +200,7 @@ def test_the_files_that_were_checked_longest_ago_make_room(fabric: Fabric, origi
             ask(fabric, "mirror", "sync", "obs")
         else:
             assert get(fabric, name) == (200, origin.files[name])
-    assert (mirrored(fabric).keys(), origin.reads["000"]) == ({"000", "003", "004"}, 1)
+    assert (set(mirrored(fabric)), origin.reads["000"]) == ({"000", "003", "004"}, 1)
     status, cause = get(fabric, "large")
     assert status == 502 and b"--max-size" in cause and not origin.reads["large"]
     with ThreadPoolExecutor(50) as pool:

@@ -41,10 +41,15 @@ pub struct Keyring {
 
 impl Keyring {
     pub async fn check(&self, token: &str) -> Result<Granted, Error> {
-        let Some(id) = named::id_of(token) else {
-            let access = self.tokens.borrow().access(token.as_bytes());
-            let access =
-                access.ok_or_else(|| unauthorized("the token is not one of this fabric's"))?;
+        let access = named::id_of(token).map(Access::Named);
+        let access = access.or_else(|| self.tokens.borrow().access(token.as_bytes()));
+        self.grant(access.ok_or_else(|| unauthorized("the token is not one of this fabric's"))?)
+            .await
+    }
+
+    /// What is allowed to a client that has proved `access`.
+    pub async fn grant(&self, access: Access) -> Result<Granted, Error> {
+        let Access::Named(id) = access else {
             return Ok(Granted(Principal::new(access, |_| None)));
         };
         match self.peer.execute(Operation::Identify(id)).await {

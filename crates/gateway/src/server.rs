@@ -67,7 +67,7 @@ impl Server {
         server
     }
 
-    /// Also serves public datasets through S3, with the same certificate and budgets.
+    /// Also serves datasets through S3, with the same certificate and budgets.
     pub fn serve_s3(&self, listener: TcpListener) {
         self.listen(listener, true);
     }

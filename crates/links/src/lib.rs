@@ -29,7 +29,7 @@ pub use pool::{Arrival, Limits, Links, Traffic, listen};
 pub use probes::ProbeLinks;
 pub use socket::{delivery, is_half_full, silence, unanswered_for};
 pub use trust::{
-    Authority, ClientCredentials, ClientKeyring, Credentials, HostTerms, ProcessKeyring, Terms,
-    TokenDigests, named, parse_secret,
+    Authority, ClientCredentials, ClientKeyring, Credentials, HostTerms, ProcessKeyring, S3Keys,
+    Terms, TokenDigests, named, parse_secret,
 };
 pub use wire::KNOWN_RULES;

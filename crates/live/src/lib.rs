@@ -31,8 +31,8 @@ pub use records::{Happened, Record, read_records};
 pub use restored::{mark_for_take_over, mark_restored};
 pub use selvedge_links::{
     Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, HostTerms, Limits, PeerFaults,
-    Terms, TokenDigests, Traffic, delivery, is_half_full, listen, named, parse_secret, random,
-    runs_at, silence, unanswered_for,
+    S3Keys, Terms, TokenDigests, Traffic, delivery, is_half_full, listen, named, parse_secret,
+    random, runs_at, silence, unanswered_for,
 };
 pub use vacated::mark_vacated;
 pub use watchdog::{carry_over, place_of_runaway, start_again};

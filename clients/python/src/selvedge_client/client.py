@@ -231,6 +231,11 @@ class Client:
         path = f"/v1/placement/roles/{_role_path(role)}"
         return cast("Placement", self._ask("GET", path, "holders", role=role))
 
+    def s3_keys(self) -> tuple[str, str]:
+        """The access key's id and the secret key with which this token reads datasets over S3."""
+        keys = self._ask("GET", "/v1/s3-keys", "AccessKeyId", "SecretAccessKey")
+        return keys["AccessKeyId"], keys["SecretAccessKey"]
+
     def status(self) -> dict[str, Any]:
         """The state of the peer that answers."""
         return self._ask("GET", "/v1/status", "id", "ready")

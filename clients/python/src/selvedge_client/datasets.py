@@ -57,6 +57,15 @@ class _Address:
         return "/d/" + "/".join(map(segment, names)) + query
 
 
+@dataclass(frozen=True)
+class File:
+    """One file of one version. `read(start, stop)` yields its bytes, each part checked."""
+
+    size: int
+    hash: str
+    read: Callable[[int, int], Iterator[bytes]]
+
+
 class Datasets:
     """A fabric's datasets. An address is `NAME[@VERSION][/PATH]`."""
 
@@ -206,6 +215,23 @@ class Datasets:
             raise ValueError(f"there are no bytes from {start} to {stop}")
         return self._read(_Address.parse(address), start, 1 << 62 if stop is None else stop)
 
+    def open(self, address: str) -> File:
+        """Finds a file once, so that all its ranges are from one version."""
+        return self._open(_Address.parse(address))
+
+    def resolve(self, address: str) -> str:
+        """Gives `NAME@NUMBER` for `NAME[@VERSION]`.
+
+        A mirror that fetches on a miss has no version with all its files, and gives `NAME@latest`.
+        """
+        asked = _Address.parse(address)
+        number = self._transport.request(
+            "GET",
+            asked.url() + "/?from=%FF%FF",
+            lambda it: "latest" if "Selvedge-On-Miss" in it.headers else answers.version(it),
+        )
+        return f"{asked.name}@{number}"
+
     def fetch(self, address: str, folder: str | os.PathLike[str]) -> int:
         """Writes a version's folder to a new one, whole or not at all. Gives its number."""
         if os.path.lexists(folder):
@@ -236,6 +262,9 @@ class Datasets:
             query = page["next"]
 
     def _read(self, file: _Address, start: int, stop: int) -> Iterator[bytes]:
+        yield from self._open(file).read(start, stop)
+
+    def _open(self, file: _Address) -> File:
         try:
             version, parts = self._transport.request(
                 "GET",
@@ -247,8 +276,14 @@ class Datasets:
                 cause = f"{file.path!r} is a folder"
                 raise RequestError(HTTPStatus.BAD_REQUEST, "invalid", cause) from None
             raise
-        edition, wanted = parts.get("edition"), range(start, stop)
+        edition = parts.get("edition")
         file = replace(file, version="latest" if edition else version, edition=edition)
+        return File(parts["bytes"], parts["hash"], partial(self._ranges, file, parts))
+
+    def _ranges(
+        self, file: _Address, parts: dict[str, Any], start: int, stop: int
+    ) -> Iterator[bytes]:
+        wanted = range(start, stop)
 
         def read(run: ranges.Run) -> bytes:
             return self._range(file, ranges.span(run), lambda it: ranges.checked(run, it, wanted))

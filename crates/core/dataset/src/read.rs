@@ -31,15 +31,25 @@ impl<S: Store> Datasets<S> {
         name: &str,
         version: Option<u64>,
     ) -> Result<Option<Dataset>> {
-        let if_public = |it: Dataset| it.is_public.then_some(it);
+        self.resolve_if(name, version, |it| it.is_public).await
+    }
+
+    /// The same for a reader to whom other datasets are open.
+    pub async fn resolve_if(
+        &self,
+        name: &str,
+        version: Option<u64>,
+        is_open: fn(&Dataset) -> bool,
+    ) -> Result<Option<Dataset>> {
+        let if_open = |it: Dataset| Some(it).filter(is_open);
         match self.resolve(name, version).await {
             Err(Error::NotFound(_) | Error::Retired(_)) if version.is_none() => return Ok(None),
             Err(Error::NotFound(_) | Error::Retired(_)) => {}
-            found => return found.map(if_public),
+            found => return found.map(if_open),
         }
         match self.resolve(name, None).await {
             // It may have been published in between.
-            Ok(it) if it.is_public => self.resolve(name, version).await.map(if_public),
+            Ok(it) if is_open(&it) => self.resolve(name, version).await.map(if_open),
             Ok(_) | Err(Error::NotFound(_) | Error::Retired(_)) => Ok(None),
             Err(error) => Err(error),
         }

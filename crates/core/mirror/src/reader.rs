@@ -55,6 +55,12 @@ pub fn has_made(dataset: &Dataset) -> bool {
     role.and_then(|it| it.split_once('/')).is_some_and(|it| it.0 == Mirror::KIND)
 }
 
+/// Whether a version is one of a mirror that fetches on a miss.
+pub async fn is_partial(role: &impl Fabric, dataset: &Dataset) -> Result<bool> {
+    let status = || role.call(Mirror::at(&dataset.name).status());
+    Ok(has_made(dataset) && status().await?.is_some_and(|it| it.held.is_some()))
+}
+
 fn busy(cause: &str) -> Error {
     Failure::Refused { cause: cause.into(), retry_after: Duration::from_secs(1) }.into()
 }

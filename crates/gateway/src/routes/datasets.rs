@@ -6,7 +6,7 @@ pub mod file;
 mod folder;
 mod latest;
 pub mod mirrors;
-mod misses;
+pub mod misses;
 pub mod whole;
 
 use super::listing::{self, Row};
@@ -16,6 +16,7 @@ use crate::auth::Granted;
 use crate::catalogs::Catalogs;
 use crate::connections::Connection;
 use crate::error::Error;
+use crate::questions::Asker;
 use crate::reply::{self, Reply};
 use crate::sharing::{Pages, Reads};
 use crate::transfers::Transfer;
@@ -51,6 +52,8 @@ pub struct Peer {
     reads: Arc<Arc<Reads>>,
     pages: Arc<Pages>,
     catalogs: Arc<Catalogs>,
+    /// As the peer itself.
+    asker: Asker,
     patron: Patron,
     read: chunks::Read,
     is_crowded: bool,
@@ -137,6 +140,7 @@ pub async fn of(gateway: &Gateway, granted: &Granted) -> Result<Datasets<Peer>, 
         reads: Arc::new(reads),
         pages: gateway.sharing.pages(budget / 2),
         catalogs: gateway.catalogs.clone(),
+        asker: gateway.asker(None),
         patron: crate::patron::current(),
         read: Operation::Get,
         is_crowded,
@@ -226,6 +230,12 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
             answer => break answer?,
         }
     };
+    if number.is_none()
+        && head.uri.path().ends_with('/')
+        && Box::pin(misses::is_partial(&datasets, &dataset)).await?
+    {
+        reply.headers_mut().insert("selvedge-on-miss", HeaderValue::from_static("true"));
+    }
     label(&mut reply, &dataset, is_changing);
     file::name_charset(&mut reply);
     Ok(reply)
@@ -252,10 +262,12 @@ async fn in_version(
         && kept
             .is_none_or(|it| matches!(it.kind, Kind::File(_)) && selvedge_mirror::has_made(dataset))
         && let Some(reply) =
-            Box::pin(misses::reply(gateway, datasets, head, (address, dataset), kept.cloned()))
-                .await?
+            Box::pin(misses::reply(datasets, head, (address, dataset), kept.cloned())).await?
     {
         return Ok(reply);
+    }
+    if found.is_none() && !is_latest {
+        Box::pin(misses::check_absence(datasets, dataset)).await?;
     }
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
     match &found.entry.kind {

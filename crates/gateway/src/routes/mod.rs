@@ -165,6 +165,15 @@ async fn route(
             is("status", "GET", Need::Token)?;
             given::stamp(gateway).await
         }
+        ["v1", "s3-keys"] => {
+            is("status", "GET", Need::Token)?;
+            let token = crate::auth::token_of(head).expect("it has been checked");
+            let keys = gateway.keyring.tokens.borrow().s3_keys(&token);
+            // As Amazon's tools take them from a `credential_process`.
+            Ok(reply::json(
+                &serde_json::json!({ "Version": 1, "AccessKeyId": keys.id, "SecretAccessKey": keys.secret }),
+            ))
+        }
         ["v1", "chunks"] => {
             let pin = deletion::pin_of(head)?;
             is("chunk_put", "POST", Need::to_store(pin, None))?;

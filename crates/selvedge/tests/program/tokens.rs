@@ -290,7 +290,7 @@ fn each_route_takes_only_the_tokens_that_it_should() {
         .for_each(|it| _ = fabric.json(&["dataset", "publish", it, "tree"]));
     eventually("the expiry", || http(&fabric, &tokens[5].1, "GET /d/").contains("expired"));
     let routes = [
-        ("RWAfpqc*", "GET /d/, GET /v1/stamp"),
+        ("RWAfpqc*", "GET /d/, GET /v1/stamp, GET /v1/s3-keys"),
         ("RWAfp*", "GET /d/own/, GET /d/own/1/note, GET /v1/datasets/own"),
         ("RWA*", "GET /d/other/, GET /d/other/1/note, GET /d/none/, POST /v1/roles/list/x/read"),
         (

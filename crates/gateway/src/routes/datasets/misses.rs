@@ -3,7 +3,6 @@
 //! Its versions come and go with each miss. So `latest` leads to no number, but to the file's edition.
 
 use super::{Peer, downloads, file, parameter};
-use crate::Gateway;
 use crate::error::Error;
 use crate::questions::Asker;
 use crate::reply::{self, Reply};
@@ -16,16 +15,31 @@ use selvedge_dataset::{Address, Dataset, Datasets, Entry, Kind, escape};
 use selvedge_mirror::{Edition, Found, Reader};
 use selvedge_types::Duration;
 
+/// Whether a version has only what such a mirror's readers have asked for.
+pub async fn is_partial(datasets: &Datasets<Peer>, dataset: &Dataset) -> Result<bool, Error> {
+    Ok(selvedge_mirror::is_partial(&datasets.0.asker, dataset).await?)
+}
+
+/// Refuses to call a path absent that the origin may have. Readers of arrays would fill it with zeros.
+pub async fn check_absence(datasets: &Datasets<Peer>, dataset: &Dataset) -> Result<(), Error> {
+    let name = &dataset.name;
+    match is_partial(datasets, dataset).await? {
+        true => Err(Error::invalid(format!(
+            "that path has not been fetched, and the mirror {name} fetches only what is read under /d/{name}/latest/"
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// Gives `None` unless the dataset is such a mirror. `kept` is the file that it has at the address.
 pub async fn reply(
-    gateway: &Gateway,
     datasets: &Datasets<Peer>,
     head: &Parts,
     (address, dataset): (&Address, &Dataset),
     kept: Option<Entry>,
 ) -> Result<Option<Reply>, Error> {
     let (name, path) = (address.name.clone(), address.path.clone());
-    let role = gateway.asker(None);
+    let role = datasets.0.asker.clone();
     let reader = Reader { datasets: datasets.clone(), role, name, path };
     let asked = parameter(head, "latest=");
     let is_asked = |it: Edition| asked.as_deref() == Some(it.mark.to_string().as_bytes());

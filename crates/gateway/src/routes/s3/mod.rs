@@ -1,4 +1,4 @@
-//! Public datasets through the reading half of S3. A bucket is a dataset, and a key `VERSION/PATH`.
+//! Datasets through the reading half of S3. A bucket is a dataset, and a key `VERSION/PATH`.
 //!
 //! `s3s` parses requests and writes listings and errors. An object is sent by the code that sends a
 //! file under `/d/`, so both have the same ranges, conditions and budgets.
@@ -7,8 +7,10 @@ mod buckets;
 mod keys;
 mod objects;
 mod service;
+mod signatures;
 
 use super::datasets::{self, Peer};
+use crate::auth::Granted;
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::patron::is_from;
@@ -23,8 +25,8 @@ use s3s::service::S3ServiceBuilder;
 use s3s::{Body, HttpResponse, S3Error, S3ErrorCode, S3Result, s3_error};
 use selvedge_dataset::{Dataset, Datasets};
 use service::Service;
+use signatures::Signer;
 use std::sync::Arc;
-use tracing::instrument::WithSubscriber;
 
 /// Parameters that begin so sign a request, or say nothing about what it asks for.
 const IGNORED: [&str; 6] =
@@ -42,26 +44,39 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let (mut exchange, (head, _)) = (gateway.metrics.begin(), request.into_parts());
     exchange.route = "s3";
     on.set_transfer(false);
-    let charge = |bytes| gateway.connections.charge_reply(on, bytes, Asked::Anonymously);
+    let mut asked = Asked::Anonymously;
+    let answer = route(gateway, on, &head, &mut asked).await;
+    let charge = |bytes| gateway.connections.charge_reply(on, bytes, asked);
     let charged = |reply| reply::try_charged(reply, charge).map_err(failed);
-    let mut reply = route(gateway, on, &head)
-        .await
+    let mut reply = answer
         .and_then(charged)
         .unwrap_or_else(|error| whole(error.to_http_response().expect("an error can be written")));
     datasets::confine(&mut reply);
     gateway.metrics.observe(exchange, &head.method, reply)
 }
 
-async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Reply> {
+async fn route(
+    gateway: &Gateway,
+    on: &Connection,
+    head: &Parts,
+    asked: &mut Asked,
+) -> S3Result<Reply> {
     match head.method {
         Method::GET | Method::HEAD => gateway.begin_transfer(on).map_err(failed)?,
         Method::OPTIONS => return Ok(public::preflight()),
         _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
     }
     on.seat.ask_to_move();
-    let mut datasets =
-        datasets::of(gateway, &crate::auth::Granted::STRANGER).await.map_err(failed)?;
-    datasets.0.is_for_stranger = true;
+    let granted = match Box::pin(signatures::signer(gateway, head)).await? {
+        Signer::Refused(answer) => return Ok(whole(answer)),
+        Signer::Stranger => None,
+        Signer::Holder(granted) => Some(granted),
+    };
+    let mut datasets = datasets::of(gateway, granted.as_ref().unwrap_or(&Granted::STRANGER))
+        .await
+        .map_err(failed)?;
+    datasets.0.is_for_stranger = granted.is_none();
+    *asked = if granted.is_some() { Asked::ToRead } else { Asked::Anonymously };
     let matters = |pair: &&str| {
         let pair = pair.to_ascii_lowercase();
         !pair.is_empty()
@@ -83,20 +98,15 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> S3Result<Rep
             "the path names no bucket; use path-style addresses"
         ));
     }
-    // It gets none of the reader's headers, and so no signature: all that is served here is public.
+    // It gets none of the reader's headers, and so no signature, which has been judged.
     let unsigned = Request::builder()
         .method(&head.method)
         .uri(format!("{}?{}", head.uri.path(), query.join("&")))
         .header("x-amz-object-attributes", "ETag")
         .body(Body::empty());
-    let mut service =
+    let service =
         S3ServiceBuilder::new(Service { datasets, is_for_rclone: is_from(head, "rclone/") });
-    service.set_validation(service::Names);
-    let service = service.build();
-    // It would log each of a stranger's mistakes as an error.
-    let answer = Box::pin(service.call(unsigned.map_err(|_| s3_error!(InvalidURI))?));
-    let answer = answer.with_subscriber(tracing::Dispatch::none()).await;
-    let answer = answer.map_err(|_| s3_error!(InternalError))?;
+    let answer = service::quietly(service, unsigned.map_err(|_| s3_error!(InvalidURI))?).await?;
     let is_hushed = [StatusCode::BAD_REQUEST, StatusCode::GONE].contains(&answer.status())
         && may_be_walk(head, &query);
     Ok(whole(if is_hushed { unreadable_listing(answer) } else { answer }))
@@ -137,7 +147,7 @@ fn use_number(latest: &Dataset) -> S3Error {
     s3_error!(InvalidArgument, "latest/ can change between requests, so read s3://{name}/{number}/")
 }
 
-/// A public dataset at a version, unless that was never published. A private one can't be told
+/// A dataset at a version, unless that was never published. One that the reader may not read can't be told
 /// from none. Neither gets 404, which readers of arrays take for a part that was never written.
 async fn open(
     datasets: &Datasets<Peer>,
@@ -145,7 +155,11 @@ async fn open(
     version: Option<u64>,
 ) -> S3Result<Option<Dataset>> {
     use selvedge_dataset::Error::{Invalid, NotFound};
-    match datasets.resolve_public(bucket, version).await {
+    let found = match datasets.0.is_for_stranger {
+        true => datasets.resolve_public(bucket, version).await,
+        false => datasets.resolve_if(bucket, version, |_| true).await,
+    };
+    match found {
         Ok(None) | Err(Invalid(_)) => Err(denied()),
         Err(NotFound(_)) => Ok(None),
         found => found.map_err(failed),
@@ -153,7 +167,10 @@ async fn open(
 }
 
 fn denied() -> S3Error {
-    s3_error!(AccessDenied, "there is no public dataset of that name")
+    s3_error!(
+        AccessDenied,
+        "there is no dataset of that name that is public, or open to these keys"
+    )
 }
 
 /// A parser of XML reads a bare carriage return in a key as a line feed.
@@ -173,6 +190,7 @@ fn failed(error: impl Into<Error>) -> S3Error {
         StatusCode::PRECONDITION_FAILED => S3ErrorCode::PreconditionFailed,
         StatusCode::RANGE_NOT_SATISFIABLE => S3ErrorCode::InvalidRange,
         StatusCode::SERVICE_UNAVAILABLE => S3ErrorCode::SlowDown,
+        StatusCode::UNAUTHORIZED => return S3Error::with_message(S3ErrorCode::AccessDenied, cause),
         StatusCode::FORBIDDEN => S3ErrorCode::AccessDenied,
         status if status.is_client_error() => S3ErrorCode::InvalidRequest,
         _ => S3ErrorCode::InternalError,

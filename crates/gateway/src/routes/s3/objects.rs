@@ -44,6 +44,9 @@ pub async fn find(
         number.is_some() && !path.ends_with(b"/") && !path.windows(2).any(|it| it == b"//");
     let mut links = datasets.links(dataset.version);
     let found = if is_key { links.reach(&links.root(), path).await.map_err(failed)? } else { None };
+    if found.is_none() {
+        Box::pin(datasets::misses::check_absence(datasets, &dataset)).await.map_err(failed)?;
+    }
     let entry = found.ok_or_else(absent)?.entry;
     let Kind::File(file) = entry.kind.clone() else { return Err(absent()) };
     Ok((dataset, entry, file))

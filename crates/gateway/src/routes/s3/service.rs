@@ -1,13 +1,15 @@
 //! S3's reading operations, but for an object's bytes. Tools ask for many settings that they then
-//! ignore, so each gets what a public bucket at Amazon gives by default.
+//! ignore, so each gets what a bucket at Amazon gives by default.
 
 use super::{Peer, buckets, failed, objects, open};
 use crate::routes::datasets::file::date;
 use crate::routes::ranges::Rules;
 use s3s::dto::*;
+use s3s::service::S3ServiceBuilder;
 use s3s::validation::NameValidation;
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use selvedge_dataset::{Datasets, File, Modified, check_name};
+use s3s::{Body, HttpResponse, S3, S3Request, S3Response, S3Result, s3_error};
+use selvedge_dataset::{Dataset, Datasets, File, Modified, check_name};
+use tracing::instrument::WithSubscriber;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
@@ -17,7 +19,7 @@ pub struct Service {
 }
 
 /// Datasets may have names that Amazon's buckets may not.
-pub struct Names;
+struct Names;
 
 impl NameValidation for Names {
     fn validate_bucket_name(&self, name: &str) -> bool {
@@ -25,12 +27,22 @@ impl NameValidation for Names {
     }
 }
 
+/// Has `s3s` answer a request. It would log each of a stranger's mistakes as an error.
+pub async fn quietly(
+    mut service: S3ServiceBuilder,
+    request: hyper::Request<Body>,
+) -> S3Result<HttpResponse> {
+    service.set_validation(Names);
+    let answer = Box::pin(async { service.build().call(request).await });
+    answer.with_subscriber(tracing::Dispatch::none()).await.map_err(|_| s3_error!(InternalError))
+}
+
 pub fn owner() -> Owner {
     Owner { display_name: Some("selvedge".into()), id: Some("selvedge".into()) }
 }
 
-/// Anyone may read.
-fn grants() -> Grants {
+/// Whether anyone may read.
+fn grants(dataset: &Dataset) -> Option<Grants> {
     let grantee = Grantee {
         type_: Type::from_static(Type::GROUP),
         uri: Some("http://acs.amazonaws.com/groups/global/AllUsers".into()),
@@ -39,7 +51,7 @@ fn grants() -> Grants {
         id: None,
     };
     let permission = Some(Permission::from_static(Permission::READ));
-    vec![Grant { grantee: Some(grantee), permission }]
+    Some(Vec::from_iter(dataset.is_public.then_some(Grant { grantee: Some(grantee), permission })))
 }
 
 impl Service {
@@ -48,19 +60,67 @@ impl Service {
         open(&self.datasets, bucket, None).await.and(answer).map(S3Response::new)
     }
 
-    /// An object, with its date.
+    /// An object, with its dataset and its date.
     async fn file(
         &self,
         bucket: &str,
         key: &str,
         version: Option<String>,
-    ) -> S3Result<(File, Modified)> {
+    ) -> S3Result<(Dataset, File, Modified)> {
         if version.is_some() {
             return Err(s3_error!(InvalidArgument, "an object's only version is null"));
         }
         let (dataset, entry, file) = objects::find(&self.datasets, bucket, key.as_bytes()).await?;
         self.datasets.check_not_banned(&file).await.map_err(failed)?;
-        Ok((file, dataset.version.date_of(entry.modified)))
+        let date = dataset.version.date_of(entry.modified);
+        Ok((dataset, file, date))
+    }
+}
+
+/// Answers one of the two older listings, which differ from the newest in little but their fields' names.
+macro_rules! older_listing {
+    ($me:expr, $input:expr, $output:ident, $marker:ident, $next:ident, |$objects:pat_param, $last:pat_param| { $($own:tt)* }) => {{
+        let asked = ListObjectsV2Input {
+            bucket: $input.bucket,
+            delimiter: $input.delimiter,
+            encoding_type: $input.encoding_type,
+            start_after: $input.$marker,
+            max_keys: $input.max_keys,
+            prefix: $input.prefix,
+            fetch_owner: Some(true),
+            ..Default::default()
+        };
+        let (listing, next) = $me.list(asked).await?;
+        let ($objects, $last) = (listing.contents, next.as_ref());
+        Ok(S3Response::new($output {
+            $($own)*,
+            name: listing.name,
+            prefix: listing.prefix,
+            delimiter: listing.delimiter,
+            $marker: Some(listing.start_after.unwrap_or_default()),
+            $next: next,
+            max_keys: listing.max_keys,
+            is_truncated: listing.is_truncated,
+            common_prefixes: listing.common_prefixes,
+            encoding_type: listing.encoding_type,
+            ..Default::default()
+        }))
+    }};
+}
+
+fn only_version(object: Object) -> ObjectVersion {
+    ObjectVersion {
+        key: object.key,
+        size: object.size,
+        e_tag: object.e_tag,
+        last_modified: object.last_modified,
+        storage_class: Some(ObjectVersionStorageClass::from_static(
+            ObjectVersionStorageClass::STANDARD,
+        )),
+        owner: object.owner,
+        version_id: Some("null".into()),
+        is_latest: Some(true),
+        ..Default::default()
     }
 }
 
@@ -84,91 +144,19 @@ impl S3 for Service {
         &self,
         request: S3Request<ListObjectsInput>,
     ) -> Answer<ListObjectsOutput> {
-        let ListObjectsInput {
-            bucket,
-            delimiter,
-            encoding_type,
-            marker: start_after,
-            max_keys,
-            prefix,
-            ..
-        } = request.input;
-        let asked = ListObjectsV2Input {
-            bucket,
-            delimiter,
-            encoding_type,
-            start_after,
-            max_keys,
-            prefix,
-            fetch_owner: Some(true),
-            ..Default::default()
-        };
-        let (listing, next_marker) = self.list(asked).await?;
-        Ok(S3Response::new(ListObjectsOutput {
-            name: listing.name,
-            prefix: listing.prefix,
-            delimiter: listing.delimiter,
-            marker: Some(listing.start_after.unwrap_or_default()),
-            next_marker,
-            max_keys: listing.max_keys,
-            is_truncated: listing.is_truncated,
-            contents: listing.contents,
-            common_prefixes: listing.common_prefixes,
-            encoding_type: listing.encoding_type,
-            request_charged: None,
-        }))
+        older_listing!(self, request.input, ListObjectsOutput, marker, next_marker, |objects, _| {
+            contents: objects
+        })
     }
 
     async fn list_object_versions(
         &self,
         request: S3Request<ListObjectVersionsInput>,
     ) -> Answer<ListObjectVersionsOutput> {
-        let ListObjectVersionsInput {
-            bucket,
-            delimiter,
-            encoding_type,
-            key_marker: start_after,
-            max_keys,
-            prefix,
-            ..
-        } = request.input;
-        let asked = ListObjectsV2Input {
-            bucket,
-            delimiter,
-            encoding_type,
-            start_after,
-            max_keys,
-            prefix,
-            ..Default::default()
-        };
-        let (listing, next_key_marker) = self.list(asked).await?;
-        let versions = listing.contents.into_iter().flatten().map(|it| ObjectVersion {
-            key: it.key,
-            size: it.size,
-            e_tag: it.e_tag,
-            last_modified: it.last_modified,
-            storage_class: Some(ObjectVersionStorageClass::from_static(
-                ObjectVersionStorageClass::STANDARD,
-            )),
-            owner: Some(owner()),
-            version_id: Some("null".into()),
-            is_latest: Some(true),
-            ..Default::default()
-        });
-        Ok(S3Response::new(ListObjectVersionsOutput {
-            name: listing.name,
-            prefix: listing.prefix,
-            delimiter: listing.delimiter,
-            key_marker: Some(listing.start_after.unwrap_or_default()),
-            next_version_id_marker: next_key_marker.as_ref().map(|_| "null".into()),
-            next_key_marker,
-            max_keys: listing.max_keys,
-            is_truncated: listing.is_truncated,
-            versions: Some(versions.collect()),
-            common_prefixes: listing.common_prefixes,
-            encoding_type: listing.encoding_type,
-            ..Default::default()
-        }))
+        older_listing!(self, request.input, ListObjectVersionsOutput, key_marker, next_key_marker, |objects, next| {
+            versions: Some(objects.into_iter().flatten().map(only_version).collect()),
+            next_version_id_marker: next.map(|_| "null".into())
+        })
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Answer<HeadBucketOutput> {
@@ -205,11 +193,9 @@ impl S3 for Service {
         &self,
         request: S3Request<GetBucketAclInput>,
     ) -> Answer<GetBucketAclOutput> {
-        self.of_bucket(
-            &request.input.bucket,
-            Ok(GetBucketAclOutput { grants: Some(grants()), owner: Some(owner()) }),
-        )
-        .await
+        let dataset = open(&self.datasets, &request.input.bucket, None).await?;
+        let grants = dataset.as_ref().and_then(grants);
+        Ok(S3Response::new(GetBucketAclOutput { grants, owner: Some(owner()) }))
     }
 
     async fn get_bucket_request_payment(
@@ -262,9 +248,9 @@ impl S3 for Service {
         request: S3Request<GetObjectAclInput>,
     ) -> Answer<GetObjectAclOutput> {
         let GetObjectAclInput { bucket, key, version_id, .. } = request.input;
-        self.file(&bucket, &key, version_id).await?;
+        let (dataset, ..) = self.file(&bucket, &key, version_id).await?;
         Ok(S3Response::new(GetObjectAclOutput {
-            grants: Some(grants()),
+            grants: grants(&dataset),
             owner: Some(owner()),
             request_charged: None,
         }))
@@ -275,7 +261,7 @@ impl S3 for Service {
         request: S3Request<GetObjectAttributesInput>,
     ) -> Answer<GetObjectAttributesOutput> {
         let GetObjectAttributesInput { bucket, key, version_id, .. } = request.input;
-        let (file, modified) = self.file(&bucket, &key, version_id).await?;
+        let (_, file, modified) = self.file(&bucket, &key, version_id).await?;
         Ok(S3Response::new(GetObjectAttributesOutput {
             e_tag: Some(ETag::Strong(Rules::S3.tag(file.hash()))),
             last_modified: Some(date(modified).into()),

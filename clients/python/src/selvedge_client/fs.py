@@ -1,0 +1,158 @@
+"""Datasets as a read-only fsspec file system: `selvedge://NAME[@VERSION]/PATH`."""
+
+import errno
+import os
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import lru_cache
+from http import HTTPStatus
+from typing import Any
+from urllib.parse import unquote
+
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem  # type: ignore[import-untyped]
+
+from .client import Client
+from .datasets import File
+from .errors import RequestError
+
+Info = dict[str, Any]
+
+
+@contextmanager
+def _at(path: str) -> Iterator[None]:
+    """Only a certain absence is an `OSError`, since fsspec's users take those for one."""
+    try:
+        yield
+    except RequestError as error:
+        if error.code == "not_found":
+            raise FileNotFoundError(errno.ENOENT, error.cause, path) from None
+        if error.status == HTTPStatus.BAD_REQUEST and error.cause.endswith(" is a folder"):
+            raise IsADirectoryError(errno.EISDIR, error.cause, path) from None
+        raise
+
+
+class SelvedgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """It resolves `latest` and each tag once, so all that it reads of a dataset is one version.
+
+    The arguments are a `Client`'s. With no `peers` it uses the fabric of `selvedge up` in `folder`.
+    """
+
+    protocol = "selvedge"
+
+    def __init__(
+        self,
+        peers: Sequence[str] = (),
+        token: str = "",
+        *,
+        ca_file: str | None = None,
+        folder: str | os.PathLike[str] = "selvedge-data",
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        terms = {it: options[it] for it in ("timeout", "patience") if it in options}
+        client = Client(peers, token, ca_file=ca_file, **terms) if peers else Client.local(folder)
+        self._datasets, self._versions = client.datasets, dict[str, str]()
+        self._found = lru_cache(4096)(self._datasets.open)
+
+    def __reduce__(self) -> tuple[Callable[..., object], tuple[object, ...]]:
+        """A worker that is sent a copy reads the same versions."""
+        return _restore, (type(self), self.storage_args, self.storage_options, self._versions)
+
+    def refresh(self) -> None:
+        """Has it resolve each name again. Open files keep their versions."""
+        self._versions.clear()
+        self._found.cache_clear()
+
+    def resolve(self, path: str) -> str:
+        """The address that it reads for `path`, with the version's number."""
+        head, slash, rest = self._strip_protocol(path).partition("/")
+        head = head.removesuffix("@latest")
+        if head not in self._versions:
+            # A dataset that is not there is no absent file, so this raises no `OSError`.
+            self._versions.setdefault(head, self._datasets.resolve(head))
+        return f"{self._versions[head]}{slash}{rest}"
+
+    def _file(self, path: str) -> File:
+        address = self.resolve(path)
+        with _at(path):
+            return self._found(address)
+
+    def info(self, path: str, **_: Any) -> Info:
+        path = self._strip_protocol(path)
+        if "/" not in path:
+            if path:
+                self.resolve(path)
+            return _folder(path)
+        try:
+            file = self._file(path)
+        except IsADirectoryError:
+            return _folder(path)
+        return {"name": path, "type": "file", "size": file.size, "hash": file.hash}
+
+    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
+        path = self._strip_protocol(path)
+        if not path:
+            found = [_folder(it["name"]) for it in self._datasets.list()]
+        elif (info := self.info(path))["type"] == "file":
+            found = [info]
+        else:
+            found = [self._entry(path, it) for it in self._datasets.ls(self.resolve(path))]
+        return found if detail else [it["name"] for it in found]
+
+    def _entry(self, folder: str, entry: Info) -> Info:
+        name = f"{folder}/{unquote(entry['href'], errors='surrogateescape').removesuffix('/')}"
+        if entry["type"] == "folder":
+            return _folder(name)
+        if entry["type"] == "file":
+            return {"name": name, "type": "file", "size": entry["bytes"], "hash": entry["hash"]}
+        # A walk does not follow a link to a folder, which may lead in a circle.
+        return self.info(name) if self.isfile(name) else {"name": name, "type": "link", "size": 0}
+
+    def _type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except FileNotFoundError:
+            return None
+
+    def exists(self, path: str, **_: Any) -> bool:
+        """fsspec's own would take an outage for an absence, as would `isfile`."""
+        return self._type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._type(path) == "file"
+
+    def cat_file(
+        self, path: str, start: int | None = None, end: int | None = None, **_: Any
+    ) -> bytes:
+        file = self._file(path)
+        wanted = range(file.size)[start:end]
+        return b"".join(file.read(wanted.start, wanted.stop)) if wanted else b""
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> "_Reader":
+        if mode != "rb":
+            raise OSError(errno.EROFS, "use datasets.publish or datasets.commit", path)
+        return _Reader(self, path, self._file(path), **options)
+
+
+class _Reader(AbstractBufferedFile):  # type: ignore[misc]
+    def __init__(self, system: SelvedgeFileSystem, path: str, file: File, **options: Any) -> None:
+        self._file = file
+        super().__init__(system, path, **(options | {"size": file.size}))
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return b"".join(self._file.read(start, end))
+
+
+def _folder(name: str) -> Info:
+    return {"name": name, "type": "directory", "size": 0}
+
+
+def _restore(
+    kind: type[SelvedgeFileSystem],
+    args: Sequence[Any],
+    options: dict[str, Any],
+    versions: dict[str, str],
+) -> SelvedgeFileSystem:
+    system = kind(*args, skip_instance_cache=True, **options)
+    system._versions.update(versions)
+    return system
