@@ -50,7 +50,8 @@ def test_a_watch_goes_on_when_its_gateway_and_the_owner_fail(fabric: Fabric) -> 
         it for it in others if fabric.peers[it]["id"] not in writer.placement("list/a")["holders"]
     )
     writer = client(fabric, *(it for it in others if it != bystander))
-    with closing(client(fabric, bystander, owner_at, *others).watch("list/a", "read")) as watch:
+    watcher = client(fabric, bystander, owner_at, *others)
+    with closing(watcher.watch("list/a", "read", {"from": 0})) as watch:
         assert next(watch)["values"] == [0]
         for value in range(1, 7):
             if value == 2:

@@ -215,7 +215,7 @@ def _retry_after(response: urllib3.BaseHTTPResponse) -> float:
 
 def _is_transient(error: RequestError) -> bool:
     if error.code != FOREIGN:
-        return error.status in TRANSIENT
+        return error.status in TRANSIENT and error.code != "origin_failed"
     is_busy = error.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
     return is_busy or error.status >= HTTPStatus.INTERNAL_SERVER_ERROR
 
