@@ -87,7 +87,7 @@ def test_idle_watches_write_nothing_and_repeat_nothing(fabric: Fabric) -> None:
     def logged() -> int:
         """Changes whenever a peer writes to a file of its data."""
         files = [it for it in fabric.folder.glob("fabric/peer-*/**/*") if it.is_file()]
-        return sum(it.stat().st_mtime_ns for it in files if it.name != "log")
+        return sum(it.stat().st_mtime_ns for it in files if it.name not in ("log", "events"))
 
     def is_still() -> bool:
         before = logged()

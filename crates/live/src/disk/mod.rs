@@ -189,6 +189,8 @@ pub struct Disk {
     shared: Arc<Shared>,
     finished: UnboundedReceiver<Finished>,
     cached: CachedReads,
+    /// Those that no thread has been given yet.
+    reads: VecDeque<DiskRequest>,
     switch: Arc<Switch>,
     /// What the fault switch adds to each operation, and the results that wait for it.
     delay: Duration,
@@ -222,6 +224,7 @@ impl Disk {
             shared,
             finished,
             cached: CachedReads::default(),
+            reads: VecDeque::new(),
             switch,
             delay: Duration::ZERO,
             spinning: None,
@@ -249,16 +252,31 @@ impl Disk {
     pub fn start_on_thread(&mut self, request: DiskRequest) {
         self.spinning.iter_mut().for_each(|disk| disk.begin(request.tag));
         // A read covers only finished appends, so it needn't wait behind any.
-        if let DiskOp::Read { .. } | DiskOp::ReadUncached { .. } = request.op
-            && let Ok(turn) = self.shared.readers.reserve()
-        {
+        if let DiskOp::Read { .. } | DiskOp::ReadUncached { .. } = request.op {
+            self.reads.push_back(request);
+            return self.start_reads();
+        }
+        self.give_to_worker(request);
+    }
+
+    /// Hands reads on while the threads have few. Each takes its buffer along, since 32 threads that
+    /// allocated their own would keep hundreds of megabytes.
+    fn start_reads(&mut self) {
+        while let Some(request) = self.reads.pop_front_if(|_| self.shared.readers.has_room()) {
+            let Ok(turn) = self.shared.readers.reserve() else {
+                self.give_to_worker(request);
+                continue;
+            };
             let (DiskRequest { tag, op }, shared) = (request, self.shared.clone());
-            let buffer = if turn.is_near() { reading::buffer_for(&op) } else { Vec::new() };
-            return turn.run(move || {
+            let buffer = reading::buffer_for(&op);
+            turn.run(move || {
                 let result = shared.read(&op, buffer);
                 drop(shared.finished.send((Some(op), DiskDone { tag, result })));
             });
         }
+    }
+
+    fn give_to_worker(&self, request: DiskRequest) {
         let worker = match request.tag.area {
             _ if request.op == DiskOp::Probe => &self.probes,
             Area::Views | Area::Roles => &self.journals,
@@ -275,6 +293,7 @@ impl Disk {
     /// The next result, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
         while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
+            self.start_reads();
             let spun = self.spinning.as_mut().zip(op).map(|(disk, op)| disk.end_of(&op, &done));
             if self.delay.is_zero() && self.delayed.is_empty() && spun.is_none() {
                 return Some(done);

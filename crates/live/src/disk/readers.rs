@@ -53,6 +53,11 @@ impl Readers {
         Ok(QueuePlace(queue, &self.0.1))
     }
 
+    /// Whether few jobs wait.
+    pub fn has_room(&self) -> bool {
+        self.queue().jobs.len() < 2 * MOST_THREADS
+    }
+
     fn queue(&self) -> MutexGuard<'_, Queue> {
         self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -84,11 +89,6 @@ impl Readers {
 pub struct QueuePlace<'a>(MutexGuard<'a, Queue>, &'a Condvar);
 
 impl QueuePlace<'_> {
-    /// Whether few jobs are before it.
-    pub fn is_near(&self) -> bool {
-        self.0.jobs.len() < 2 * MOST_THREADS
-    }
-
     pub fn run(self, job: impl FnOnce() + Send + 'static) {
         let QueuePlace(mut queue, has_jobs) = self;
         queue.jobs.push_back(Box::new(job));

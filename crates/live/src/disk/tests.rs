@@ -59,6 +59,28 @@ async fn reads_follow_appends_and_removals() {
 }
 
 #[tokio::test]
+async fn a_long_queue_of_reads_waits_on_the_loop_and_ends() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut start(&folder);
+    run(disk, append("a", "text", true)).await.unwrap();
+    // A thread that misses a file waits for the inventory.
+    let shared = disk.shared.clone();
+    {
+        let _stall = shared.inventory();
+        for id in 0..1000 {
+            let op = read(if id < 100 { "none" } else { "a" }, 0, 4);
+            disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Chunks, id }, op });
+        }
+        assert!(disk.reads.len() > 900);
+    }
+    for _ in 0..1000 {
+        let done = std::future::poll_fn(|cx| disk.poll(cx).map_or(Poll::Pending, Poll::Ready));
+        let DiskDone { tag, result } = done.await;
+        assert_eq!(result, if tag.id < 100 { Err(DiskError::NotFound) } else { data("text") });
+    }
+}
+
+#[tokio::test]
 async fn a_linked_file_is_listed_at_its_own_length() {
     let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     std::fs::write(elsewhere.path().join("a"), "x").unwrap();
