@@ -9,8 +9,9 @@ import pytest
 import urllib3
 from selvedge_client import Client
 
-from .conftest import Fabric
-from .test_origins import ask, until
+from .conftest import PROGRAM, Fabric
+from .test_host import Founder
+from .test_origins import ask, free_ports, until
 from .test_s3 import FILES, contents, refused, run
 
 ODD = "a/naïve +%20&<b>?.txt"
@@ -108,3 +109,15 @@ def test_a_presigned_address_opens_one_file_for_a_while(
     path, query = plain.split("?")
     for url in [brief, plain.replace("a.csv", "link"), path, f"{endpoint(fabric)}/own?{query}"]:
         assert urllib3.request("GET", url).status == 403
+
+
+@pytest.mark.parametrize("is_allowed", [False, True])
+def test_keys_cross_no_network_in_plain_http_unasked(tmp_path: Path, is_allowed: bool) -> None:
+    peer, (port,) = Founder(tmp_path), free_ports(1)
+    options = [f"--s3=0.0.0.0:{port}", f"--allow-plain-http={str(is_allowed).lower()}"]
+    with peer.running(PROGRAM, *peer.as_peer, f"--dir={peer.folder}/data/a-0", *options):
+        url = (
+            f"http://127.0.0.1:{port}/a/1/b?AWSAccessKeyId=SELVEDGE0&Signature=a&Expires=9999999999"
+        )
+        code = b"InvalidAccessKeyId" if is_allowed else b"only with HTTPS"
+        assert code in urllib3.request("GET", url).data

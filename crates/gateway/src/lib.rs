@@ -56,6 +56,7 @@ pub struct Gateway {
     lengths: routes::datasets::whole::Lengths,
     transfers: transfers::Transfers,
     has_public_reads: bool,
+    takes_s3_keys: bool,
     is_parting: AtomicBool,
     is_closing: Arc<AtomicBool>,
 }
@@ -81,6 +82,7 @@ impl Gateway {
             sharing: sharing::Sharing::default(),
             transfers: Default::default(),
             has_public_reads: false,
+            takes_s3_keys: false,
             is_parting: AtomicBool::new(false),
             is_closing: Arc::default(),
         }
@@ -94,6 +96,11 @@ impl Gateway {
     /// Sets whether anyone may read chunks and files without a token.
     pub fn with_public_reads(self, has_public_reads: bool) -> Gateway {
         Gateway { has_public_reads, ..self }
+    }
+
+    /// Sets whether S3 serves private datasets, which needs a connection that nobody else can read.
+    pub fn with_s3_keys(self, takes_s3_keys: bool) -> Gateway {
+        Gateway { takes_s3_keys, ..self }
     }
 
     /// Has it believe the `X-Forwarded-For` of these addresses.

@@ -64,6 +64,11 @@ pub async fn signer(gateway: &Gateway, head: &Parts) -> S3Result<Signer> {
         && !["X-Amz-Credential=", "AWSAccessKeyId="].iter().any(|name| names_ours(&query, name))
     {
         return Ok(Signer::Stranger);
+    } else if !gateway.takes_s3_keys {
+        return Err(s3_error!(
+            AccessDenied,
+            "this peer takes keys only with HTTPS, or --allow-plain-http"
+        ));
     }
     let (tokens, signed) = (gateway.keyring.tokens.borrow().clone(), Arc::<OnceLock<_>>::default());
     let mut service = S3ServiceBuilder::new(Nothing);

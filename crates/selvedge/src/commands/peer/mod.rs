@@ -245,6 +245,11 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         .behind(options.proxies.clone().unwrap_or_default())
         .allowing(options.allow_origin.clone().unwrap_or_default())
         .with_max_upload(options.max_upload.map(|rate| rate.0))
+        .with_s3_keys(
+            tls.is_some()
+                || s3.is_some_and(|it| it.ip().is_loopback())
+                || options.allow_plain_http == Some(true),
+        )
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);

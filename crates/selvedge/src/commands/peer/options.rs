@@ -47,7 +47,7 @@ pub struct Options {
     /// Where to serve HTTP [default: 127.0.0.1:8000]
     #[arg(long, env = "SELVEDGE_PEER_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
-    /// Also serves datasets through S3 here, to anyone.
+    /// Also serves datasets through S3 here: public ones to anyone, and others for a token's keys.
     // Gains readers that speak only S3. Off, since it takes a second port. Turn it on wherever public
     // datasets are read. See journal/decisions/disks/datasets-over-s3.md.
     #[arg(long, env = "SELVEDGE_PEER_S3", value_name = "HOST:PORT")]
