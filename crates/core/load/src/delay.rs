@@ -1,7 +1,7 @@
 //! The one measure of a process's load: how long frames wait on its machine.
 //!
-//! A busy processor makes them wait on their way in, and a full uplink on their way out. The sum
-//! goes out on every frame, as [`Sender::delay`](selvedge_types::net::Sender::delay).
+//! A busy processor makes them wait on their way in and out, and a full uplink on their way out. The
+//! sum goes out on every frame, as [`Sender::delay`](selvedge_types::net::Sender::delay).
 
 use selvedge_net::transport::Quality;
 use selvedge_types::net::LATE;
@@ -40,24 +40,45 @@ pub struct DelayMeter {
     /// The last period's average.
     last: Duration,
     delay: Duration,
+    /// When the last batch ended, and how long its outputs then waited to leave.
+    flushed: Time,
+    unsent: Duration,
 }
 
 impl DelayMeter {
+    /// A batch has ended.
+    pub fn on_flush(&mut self, now: Time) {
+        self.flushed = now;
+    }
+
+    /// Its outputs have left. A process that gets few frames is idle when each comes, so on a full
+    /// machine only this wait shows that it is late.
+    pub fn on_sent(&mut self, now: Time) {
+        self.unsent = now - self.flushed;
+    }
+
     /// Counts a frame that `arrived` then, by a link on which small frames are `queued` for so
     /// long. Returns the delay in milliseconds.
     pub fn on_frame(&mut self, now: Time, arrived: Time, queued: Duration) -> u16 {
         if arrived - self.began >= 10 * PERIOD {
             // Nothing came for long, so any queue has gone.
-            *self = DelayMeter::default();
+            *self = DelayMeter { unsent: self.unsent, ..DelayMeter::default() };
         }
         // A queue grows by degrees. A wait that has come at a stroke is a pause's.
-        let wait = (now - arrived).min(2 * self.delay + LATE);
+        let wait = (now - arrived + self.unsent).min(2 * self.delay + LATE);
         self.frames += 1;
         self.sum += wait + queued.min(LONGEST_QUEUED);
         if now - self.began >= PERIOD {
             let average = self.sum / self.frames;
             let delay = average.min(self.last);
-            *self = DelayMeter { began: now, last: average, delay, ..DelayMeter::default() };
+            *self = DelayMeter {
+                began: now,
+                frames: 0,
+                sum: Duration::ZERO,
+                last: average,
+                delay,
+                ..*self
+            };
         }
         self.delay.as_millis().try_into().unwrap_or(u16::MAX)
     }
@@ -88,6 +109,14 @@ mod tests {
             assert_eq!(feed(&mut meter, 1000..2000, |_| waits), (300, 300));
             assert_eq!(feed(&mut meter, 2000..2250, |_| (0, 0)).1, 0);
         }
+    }
+
+    #[test]
+    fn a_process_whose_outputs_wait_is_late_though_its_inputs_do_not() {
+        let mut meter = DelayMeter::default();
+        meter.on_flush(Time(0));
+        meter.on_sent(Time(0) + Duration::from_millis(80));
+        assert_eq!(feed(&mut meter, 1000..2000, |_| (0, 0)).1, 80);
     }
 
     #[test]

@@ -49,6 +49,8 @@ pub struct Transfers {
     creeps_until: Time,
     /// Whether the caller has been past its limit since its transfers became slow.
     was_past_limit: bool,
+    /// Whether it is behind a thin line, on which each span's backlog takes several to clear.
+    is_line_thin: bool,
     /// The most that have lately been served in a span.
     served: u32,
     /// How many slow ones have lately been served in a span.
@@ -63,7 +65,8 @@ impl Transfers {
             self.adjust(now);
         }
         let unfinished = self.unfinished.len();
-        if self.spans_behind >= SPANS_BEHIND && (unfinished >= limit || self.was_past_limit) {
+        let spans = if self.was_past_limit && self.is_line_thin { 1 } else { SPANS_BEHIND };
+        if self.spans_behind >= spans && (unfinished >= limit || self.was_past_limit) {
             self.size.get_or_insert(self.moved.max(LEAST));
         }
         // The size is a span old, and an outage that shrank it may have ended since.
@@ -80,8 +83,8 @@ impl Transfers {
     }
 
     /// The caller has more requests open than its limit, of whatever kinds.
-    pub fn on_past_limit(&mut self) {
-        self.was_past_limit = true;
+    pub fn on_past_limit(&mut self, is_line_thin: bool) {
+        (self.was_past_limit, self.is_line_thin) = (true, is_line_thin);
     }
 
     /// The last transfer has begun on busy hosts.
@@ -208,7 +211,7 @@ mod tests {
         for step in 0..3000 {
             let now = Time(step * 40_000_000);
             if (200..275).contains(&step) {
-                transfers.on_past_limit();
+                transfers.on_past_limit(false);
                 let begun = (0..2).filter(|_| transfers.begin(now, 128, false));
                 line.extend(begun.map(|_| (now, None)));
             }

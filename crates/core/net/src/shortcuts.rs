@@ -14,7 +14,7 @@ const SMALL_BYTES: usize = 1200;
 /// For how long word of a lossless path counts. The next frame by the trunk brings it again.
 const BELIEVED_FOR: Duration = Duration::from_secs(10);
 /// A handshake costs about as much as the extra hops of so many frames.
-pub const WORTH_A_LINK: u8 = 4;
+pub const WORTH_A_LINK: u8 = 6;
 /// Frames that are further apart than this are not counted together.
 const STEADY_INTERVAL: Duration = Duration::from_secs(10);
 /// Small frames follow a large one by the trunk for this long, so as not to overtake it.

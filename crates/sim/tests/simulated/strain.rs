@@ -40,3 +40,8 @@ fn pauses_of_busy_peers_fail_no_request() {
     let text = include_str!("../../../../scenarios/pause-busy.toml");
     each_seed(5107..5117, |seed| drop(run(text, seed)));
 }
+
+#[test]
+fn hosts_that_stand_still_for_most_of_each_second_refuse_nothing() {
+    run(include_str!("../../../../scenarios/standstills.toml"), 1);
+}

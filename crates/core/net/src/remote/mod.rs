@@ -82,7 +82,8 @@ pub struct Remotes {
 impl Remotes {
     /// Takes the size of the fabric, and the site of this process if it is a member.
     pub(crate) fn on_view(&mut self, cx: &Cx, view: &View, home: Option<SiteId>) {
-        (self.is_large, self.home) = (view.roster_len() > cx.probe.scale.patient, home);
+        self.is_large = view.roster_len() > cx.probe.scale.thrifty_searches;
+        self.home = home;
     }
 
     /// Notes this process's own delay as it takes a frame.
@@ -177,7 +178,7 @@ impl Remotes {
     pub(crate) fn spares(&self, cx: &Cx, view: &View, peer: PeerId) -> bool {
         match self.verdict(cx, view, peer) {
             Verdict::Sound => false,
-            Verdict::HostLate => view.roster_len() > cx.probe.scale.thrifty_searches,
+            Verdict::HostLate => self.is_large,
             Verdict::LineFull => true,
         }
     }
