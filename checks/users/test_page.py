@@ -293,3 +293,22 @@ def test_it_lists_datasets(fabric: Fabric, page: Page, program: str, tmp_path: P
     expect(page.locator("#datasets")).to_contain_text("can't be listed")
     expect(page.locator("#datasets")).not_to_contain_text("private")
     expect(page.locator("#latency")).to_contain_text("Dataset reads")
+
+
+def test_it_shows_a_rollout_with_the_hosts_that_need_attention_first(
+    fabric: Fabric, page: Page
+) -> None:
+    with page.expect_response("**/v1/rollout") as answer:
+        page.goto(fabric.url(0))
+        sign_in(page, fabric.token)
+    calm = answer.value.json()
+    assert (calm["state"], len(calm["peers_not_following"])) == ("none", 5)
+    expect(page.locator("#rollout")).to_be_hidden()
+
+    host = {"host": "a-0", "site": "oslo", "build": "1", "state": "done", "cause": ""}
+    hosts = [host, host | {"host": "b-0", "state": "failed", "cause": MARKUP}]
+    halted = calm | {"state": "halted", "text": "halted", "cause": "on b-0", "hosts": hosts}
+    page.route("**/v1/rollout", lambda route: route.fulfill(json=halted))
+    expect(page.locator("#rollout")).to_have_text("halted; on b-0")
+    expect(page.locator("#hosts tbody tr").first).to_contain_text(f"failed: {MARKUP}")
+    expect(page.locator("#hosts caption")).to_contain_text("Not following: 5 peers")

@@ -6,6 +6,7 @@ import { showDatasets, showNoDatasets } from "./datasets.js";
 import { addPlacement, addStoredRoles, addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
 import { showHealth, showNoHealth } from "./health.js";
 import { showLatency } from "./latency.js";
+import { showNoRollout, showRollout } from "./rollout.js";
 import { showSites } from "./sites.js";
 
 const POLL_MS = 1000;
@@ -20,6 +21,7 @@ class Unauthorized extends Error {}
 let fabric;
 let surveyAt = 0;
 let datasetsAt = 0;
+let rolloutAt = 0;
 let refreshedAt = Date.now();
 
 async function get(path) {
@@ -57,6 +59,12 @@ async function listDatasets() {
   else showNoDatasets(error.message);
 }
 
+async function followRollout() {
+  rolloutAt = Infinity;
+  await ask("v1/rollout").then(showRollout, (error) => showNoRollout(error.message));
+  rolloutAt = performance.now() + SURVEY_MS;
+}
+
 /** Any role has a place, whether or not it is declared. */
 async function search() {
   showTables(fabric);
@@ -88,6 +96,7 @@ async function refresh() {
   if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
   if (performance.now() >= surveyAt) survey();
   if (performance.now() >= datasetsAt) listDatasets();
+  if (performance.now() >= rolloutAt) followRollout();
   showLatency(await (await get("metrics")).text());
 }
 

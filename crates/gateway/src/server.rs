@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -39,10 +39,13 @@ const LINGER_PAUSE: Duration = Duration::from_secs(2);
 const QUEUED: Duration = Duration::from_secs(4);
 /// How often a server that is closing looks for clients that have stalled.
 const SWEEP: Duration = Duration::from_secs(1);
+/// How long an idle connection is kept for a last request, where a successor follows.
+const ON_ITS_WAY: Duration = Duration::from_millis(500);
 
 /// A gateway that serves until it is closed or dropped.
 pub struct Server {
-    closing: watch::Sender<()>,
+    /// Says how long an idle connection may still bring a request.
+    closing: watch::Sender<Duration>,
     connections: Arc<Connections>,
     tls: watch::Sender<Option<Arc<ServerConfig>>>,
     gateway: Arc<Gateway>,
@@ -56,15 +59,25 @@ impl Server {
         listener: TcpListener,
         tls: Option<Arc<ServerConfig>>,
     ) -> Server {
-        let closing = watch::Sender::new(());
+        let server = Server::new(gateway, tls);
+        server.serve_http(listener);
+        server
+    }
+
+    /// The same, with no listener yet.
+    pub fn new(gateway: Gateway, tls: Option<Arc<ServerConfig>>) -> Server {
+        let closing = watch::Sender::new(Duration::ZERO);
         let tls = watch::Sender::new(tls);
         let (connections, gateway) = (gateway.connections.clone(), Arc::new(gateway));
         let mut tasks = JoinSet::new();
         tasks.spawn(crate::parting::follow(gateway.clone()));
         tasks.spawn(gateway.catalogs.clone().follow());
-        let server = Server { closing, connections, tls, gateway, _tasks: tasks };
-        server.listen(listener, false);
-        server
+        Server { closing, connections, tls, gateway, _tasks: tasks }
+    }
+
+    /// Serves the connections that come to `listener`.
+    pub fn serve_http(&self, listener: TcpListener) {
+        self.listen(listener, false);
     }
 
     /// Also serves datasets through S3, with the same certificate and budgets.
@@ -94,8 +107,18 @@ impl Server {
 
     /// Takes no more requests, and waits for those under way, unless their clients stall.
     pub async fn close(&self) {
-        self.gateway.is_closing.store(true, std::sync::atomic::Ordering::Relaxed);
-        self.closing.send_replace(());
+        self.close_after(Duration::ZERO).await;
+    }
+
+    /// The same, where another process will take its listeners. A request that is on its way is still
+    /// answered, and the answer tells its client to connect again.
+    pub async fn make_way(&self) {
+        self.close_after(ON_ITS_WAY).await;
+    }
+
+    async fn close_after(&self, grace: Duration) {
+        self.gateway.is_closing.store(true, Relaxed);
+        self.closing.send_replace(grace);
         while timeout(SWEEP, self.closing.closed()).await.is_err() {
             self.connections.close_stalled(false);
         }
@@ -106,7 +129,7 @@ impl Server {
 struct Acceptor {
     gateway: Arc<Gateway>,
     tls: watch::Receiver<Option<Arc<ServerConfig>>>,
-    closing: watch::Receiver<()>,
+    closing: watch::Receiver<Duration>,
     is_s3: bool,
 }
 
@@ -209,7 +232,10 @@ impl Acceptor {
                     .headers_mut()
                     .entry("cache-control")
                     .or_insert(HeaderValue::from_static("no-store"));
-                if on.has_unread_body() || gateway.connections.is_hogged_by(patron) {
+                if on.has_unread_body()
+                    || gateway.is_closing.load(Relaxed)
+                    || gateway.connections.is_hogged_by(patron)
+                {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 Ok::<_, Infallible>(crate::reply::outgoing(reply, replying))
@@ -228,6 +254,10 @@ impl Acceptor {
                 biased;
                 _ = &mut connection => {}
                 _ = self.closing.changed() => {
+                    let grace = *self.closing.borrow();
+                    if !grace.is_zero() && timeout(grace, &mut connection).await.is_ok() {
+                        return;
+                    }
                     connection.as_mut().graceful_shutdown();
                     return drop(connection.await);
                 }

@@ -7,6 +7,7 @@
 mod alarm;
 mod clock;
 mod drive;
+mod enquiry;
 mod faults;
 mod listener;
 mod mailbox;
@@ -22,6 +23,7 @@ mod wire;
 pub use alarm::Alarm;
 pub use clock::{Clock, random};
 pub use drive::{Next, drive};
+pub use enquiry::{Enquirer, Enquiry, Knock};
 pub use faults::{Cut, Faults, PeerFaults};
 pub use listener::runs_at;
 pub use mailbox::{Command, Handle, Mailbox};
@@ -32,4 +34,4 @@ pub use trust::{
     Authority, ClientCredentials, ClientKeyring, Credentials, HostTerms, ProcessKeyring, S3Keys,
     Terms, TokenDigests, named, parse_secret,
 };
-pub use wire::KNOWN_RULES;
+pub use wire::{KNOWN_RULES, pose_as_next_release, rules};

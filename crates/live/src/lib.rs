@@ -30,9 +30,10 @@ pub use memory::{available_memory, with_huge_pages};
 pub use records::{Happened, Record, read_records};
 pub use restored::{mark_for_take_over, mark_restored};
 pub use selvedge_links::{
-    Alarm, Authority, ClientCredentials, Credentials, Cut, Faults, HostTerms, Limits, PeerFaults,
-    S3Keys, Terms, TokenDigests, Traffic, delivery, is_half_full, listen, named, parse_secret,
-    random, runs_at, silence, unanswered_for,
+    Alarm, Authority, ClientCredentials, Credentials, Cut, Enquirer, Enquiry, Faults, HostTerms,
+    Knock, Limits, PeerFaults, S3Keys, Terms, TokenDigests, Traffic, delivery, is_half_full,
+    listen, named, parse_secret, pose_as_next_release, random, rules, runs_at, silence,
+    unanswered_for,
 };
 pub use vacated::mark_vacated;
 pub use watchdog::{carry_over, place_of_runaway, start_again};

@@ -8,7 +8,8 @@ use selvedge::client::{Client, ClientCredentials, Options};
 use selvedge::{CallError, Error, Program, Value, role, stored};
 use selvedge_rollout::{Rollout, Signed};
 use serde_json::json;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::process::{Child, Command, ExitCode, Output};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -46,8 +47,11 @@ index!(Migrated, 2);
 fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
     if std::env::var_os("SELVEDGE_CLIENT").is_some() {
+        if build().starts_with("next") {
+            selvedge_live::pose_as_next_release();
+        }
         return match &*build() {
-            "dies" if command == "peer" => ExitCode::FAILURE,
+            "dies" | "next-dies" if command == "peer" => ExitCode::FAILURE,
             "migrates" => Program::new().role::<Migrated>().main(),
             _ => Program::new().role::<Index>().main(),
         };
@@ -58,6 +62,8 @@ fn main() -> ExitCode {
         threads.spawn(a_build_that_panics_or_spins_stops_at_the_canary_and_is_undone);
         threads.spawn(a_build_that_dies_or_migrates_stops_and_no_forged_one_runs);
         threads.spawn(peers_that_share_slots_go_one_at_a_time);
+        threads.spawn(a_new_release_is_taken_at_once_and_no_http_request_fails);
+        threads.spawn(hosts_that_miss_a_switch_or_never_had_the_program_catch_up);
     });
     ExitCode::SUCCESS
 }
@@ -72,6 +78,10 @@ struct Mesh {
 
 impl Mesh {
     fn found(net: u8, hosts: u8) -> Mesh {
+        Mesh::with_grace(net, hosts, "1h")
+    }
+
+    fn with_grace(net: u8, hosts: u8, grace: &str) -> Mesh {
         let addresses =
             (0..hosts).map(|it| [1, 2].map(|n| free_address([127, 79, net, 2 * it + n])));
         let (home, hosts) = (tempfile::tempdir().unwrap(), (0..hosts).map(|_| None).collect());
@@ -79,7 +89,8 @@ impl Mesh {
         let founders = mesh.addresses.iter().enumerate();
         let founders =
             String::from_iter(founders.map(|(n, it)| format!(" --host h{n},s{n},{},2", it[0])));
-        let init = format!("init --dir fabric --slots 64 --roles index={ROLES}{founders}");
+        let init =
+            format!("init --dir fabric --slots 64 --grace {grace} --roles index={ROLES}{founders}");
         assert!(mesh.run(&init).status.success());
         (0..mesh.hosts.len()).for_each(|host| mesh.start(host, true));
         assert!(mesh.run("found --dir fabric").status.success());
@@ -175,12 +186,17 @@ impl Mesh {
         assert!(status["cause"].to_string().contains(cause), "{status}");
     }
 
-    #[track_caller]
-    fn ship(&self, build: &str, options: &str) {
+    /// Writes the program, and gives its file's name.
+    fn script<'a>(&self, build: &'a str) -> &'a str {
         let own = std::env::current_exe().unwrap();
         let script = format!("#!/bin/sh\nBUILD={build} exec '{}' \"$@\"\n", own.display());
         std::fs::write(self.path(build), script).unwrap();
-        let started = self.json(&format!("rollout start {build} {options}"));
+        build
+    }
+
+    #[track_caller]
+    fn ship(&self, build: &str, options: &str) {
+        let started = self.json(&format!("rollout start {} {options}", self.script(build)));
         assert_eq!(started["error"], Value::Null);
     }
 
@@ -221,6 +237,58 @@ impl Mesh {
         })
     }
 
+    /// One request on a connection of its own, which is not tried again. Gives the reply's body.
+    fn http(&self, host: usize, request: &str) -> Result<Value, String> {
+        let token = ClientCredentials::load(self.path("fabric/write.toml")).unwrap().token;
+        let head = format!("{request} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let (mut reply, stream) = (String::new(), TcpStream::connect(self.addresses[host][1]));
+        stream
+            .and_then(|mut it| {
+                it.write_all(head.as_bytes()).and_then(|()| it.read_to_string(&mut reply))
+            })
+            .map_err(|it| it.to_string())?;
+        let body = reply.strip_prefix("HTTP/1.0 200 ").and_then(|it| it.split_once("\r\n\r\n"));
+        body.and_then(|it| it.1.parse().ok()).ok_or(reply)
+    }
+
+    /// Calls a role through each host's gateway during `work`. Every call must count once.
+    fn under_http_load(&self, work: impl FnOnce()) {
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|threads| {
+            for host in 0..self.hosts.len() {
+                let is_over = &is_over;
+                threads.spawn(move || {
+                    for count in (1..).take_while(|_| !is_over.load(Relaxed)) {
+                        let reply =
+                            self.http(host, &format!("POST /v1/roles/index/h{host}/record"));
+                        assert_eq!(reply.unwrap()[0], count);
+                        std::thread::sleep(Duration::from_millis(20));
+                    }
+                });
+            }
+            let ended = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+            is_over.store(true, Relaxed);
+            ended.unwrap();
+        });
+    }
+
+    /// Waits until the gateway of `host` says that so many hosts have the finished rollout.
+    #[track_caller]
+    fn await_finish(&self, host: usize, hosts: usize) {
+        eventually("the finish", || {
+            let status = self.http(host, "GET /v1/rollout").unwrap_or_default();
+            let done =
+                status["hosts"].as_array().into_iter().flatten().filter(|it| it["state"] == "done");
+            status["state"] == "finished" && done.count() == hosts
+        });
+    }
+
+    /// Sends the signal to a host's process and to its peers.
+    fn signal_all(&self, host: usize, name: &str) {
+        signal(self.hosts[host].as_ref().unwrap().id().into(), name);
+        self.peers_of(host).iter().for_each(|it| signal(it["pid"].as_u64().unwrap(), name));
+    }
+
     async fn client(&self, token: &str) -> Client {
         let credentials = ClientCredentials::load(self.path(&format!("fabric/{token}.toml")));
         let seeds = self.addresses.iter().map(|it| it[0]).collect();
@@ -230,6 +298,11 @@ impl Mesh {
     #[track_caller]
     fn undo_and_see_all_roles_serve(&self) {
         assert_eq!(self.json("rollout undo")["state"], "undone");
+        self.see_all_roles_serve();
+    }
+
+    #[track_caller]
+    fn see_all_roles_serve(&self) {
         assert_eq!(self.builds(), vec!["first"; self.hosts.len()]);
         for role in 0..ROLES {
             let reply = self.json(&format!("call index/{role} record"));
@@ -314,9 +387,14 @@ fn a_build_that_panics_or_spins_stops_at_the_canary_and_is_undone() {
             assert_eq!(mesh.run("rollout status").status.code(), Some(1));
             assert_eq!([&mesh.builds()[0], &mesh.builds()[2]], ["first"; 2]);
             mesh.assert_refuses("rollout finish", "has stopped");
-            assert_eq!(mesh.json("rollout undo")["state"], "undone");
+            // No command stays to see it through.
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            let admin = runtime.block_on(mesh.client("admin"));
+            runtime.block_on(admin.invoke(Rollout::of_fabric().undo())).unwrap();
+            mesh.await_state("undone");
         });
         assert_eq!(builds, ["first"]);
+        mesh.see_all_roles_serve();
         mesh.undo_and_see_all_roles_serve();
     }
     assert_eq!(mesh.json("pin list")["pins"], json!([]));
@@ -357,6 +435,65 @@ fn a_build_that_dies_or_migrates_stops_and_no_forged_one_runs() {
     mesh.await_state("shipped");
     mesh.assert_refuses("rollout undo", "start a mended build");
     assert_eq!(mesh.json("call index/0 record")["result"][1], "migrates");
+}
+
+fn a_new_release_is_taken_at_once_and_no_http_request_fails() {
+    let mut mesh = Mesh::found(5, 3);
+    mesh.ship("next-dies", "--allow-migration");
+    mesh.await_halt("the program can't start");
+    mesh.ship("next", "");
+    mesh.await_halt("later release of Selvedge");
+    assert_eq!(mesh.json("status")["rollout"]["state"], "halted");
+    mesh.stop(2);
+    mesh.start(2, false);
+    mesh.json("rollout resume --allow-migration");
+    eventually("a wait for that host", || {
+        mesh.json("rollout status")["waits_for"].to_string().contains("2 peers that are up")
+    });
+    assert_eq!(mesh.builds(), ["first"; 3]);
+    mesh.json("rollout pause");
+    mesh.stop(2);
+    mesh.start(2, true);
+    eventually("its return", || mesh.json("status")["health"]["condition"] == "healthy");
+    mesh.under_http_load(|| {
+        mesh.json("rollout resume");
+        mesh.await_finish(0, 3);
+        assert_eq!(mesh.builds(), ["next"; 3]);
+        // The hosts' own processes are of the release before.
+        let mut start =
+            mesh.command(&format!("rollout start {} --soak 0s", mesh.script("next-but-one")));
+        assert!(start.env("BUILD", "next").output().unwrap().status.success());
+        eventually("the next rollout", || {
+            mesh.http(0, "GET /v1/rollout").unwrap()["state"] == "shipped"
+        });
+    });
+    assert_eq!(mesh.builds(), ["next-but-one"; 3]);
+    mesh.assert_refuses("rollout status", "runs an earlier release");
+}
+
+fn hosts_that_miss_a_switch_or_never_had_the_program_catch_up() {
+    let mut mesh = Mesh::with_grace(6, 5, "2s");
+    let record =
+        |mesh: &Mesh, host, role| mesh.http(host, &format!("POST /v1/roles/index/{role}/record"));
+    (0..ROLES).for_each(|role| assert_eq!(record(&mesh, 0, role), Ok(json!([1, "first"]))));
+    mesh.stop(4);
+    mesh.ship("next", "--allow-migration");
+    let state = |host| mesh.path(&format!("fabric/hosts/h{host}/programs/state.json"));
+    let states = [0, 1, 2, 3].map(state);
+    eventually("the decision", || states[0].exists());
+    // Two hosts die before they have noted it, so neither release has a majority.
+    for host in [2, 3] {
+        mesh.signal_all(host, "KILL");
+        mesh.hosts[host].take().unwrap().wait().unwrap();
+        let _ = std::fs::remove_file(&states[host]);
+    }
+    eventually("the switch", || mesh.builds()[..2] == ["next"; 2]);
+    [2, 3].into_iter().for_each(|host| mesh.start(host, true));
+    mesh.await_finish(3, 4);
+    mesh.start(4, true);
+    mesh.await_finish(4, 5);
+    assert_eq!(mesh.builds(), ["next"; 5]);
+    (0..ROLES).for_each(|role| assert_eq!(record(&mesh, 4, role), Ok(json!([2, "next"]))));
 }
 
 fn only_a_trusted_authoritys_signature_of_the_same_bytes_counts() {

@@ -33,7 +33,7 @@ mod world;
 pub use check::Balance;
 pub use run::{Options, Run};
 pub use selvedge_scenario::{Excuse, Report, Scenario, Violation};
-pub use settings::{HostSettings, Settings};
+pub use settings::{HostSettings, Settings, Shipment};
 pub use simulator::Simulator;
 pub use sweep::{Failure, MARKS, Sweep, catch, draw, shrink, sweep};
 pub use trace::{Detail, Filter, Header, build, timeline, with_role_log};

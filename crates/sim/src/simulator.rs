@@ -150,6 +150,10 @@ impl Simulator {
         simulator.resource(selvedge_mirror::RESOURCE, move || mirrors.clone())
     }
 
+    pub(crate) fn with_rollouts(self, is_wanted: bool) -> Simulator {
+        if is_wanted { self.with_stock::<selvedge_rollout::Rollout>() } else { self }
+    }
+
     /// Adds a kind that the program may have already.
     fn with_stock<R: Role>(self) -> Simulator {
         let with_kind = |it: Registry| match it.kinds().contains(&R::KIND.into()) {

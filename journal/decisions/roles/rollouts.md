@@ -46,8 +46,17 @@ Fields that the new build has stored can still make [the old one's writes wait](
 60 peers on 12 hosts in 6 sites, on four shared cores, in the development profile. A real program was shipped with a soak of 10 s, under 165 appends a second over HTTP. One site was killed for 30 s midway, and later the role's owner. It took 81 s, of which 35 were the wait for that site, and a site's turn took 2 to 4 s. None of 13,438 calls failed or was applied twice, and the slowest took 0.44 s.
 Under load some slots are short for moments, which delayed each turn by up to 4 s. That wait may be much longer under the main job's load, which has not been tried.
 
+## An `undo` that nobody waits for
+
+The command used to resume the roles that the bad build had blocked, so one that was cut off left them blocked. Now the role names one host for that, once all have gone back, and is undone only when a host reports it done.
+Letting a method's report lapse under any other build was not tried. It would change what `resume` means, and run a bug that both builds have once more at each failover.
+
+## In the simulator
+
+The follower's decisions are a machine in the core, which `host`, the role's tests and the simulator all drive. One seed in about 70 ships a sound build, a failing one, a dying one or a release, amid faults that pass.
+Those seeds have faults of their own. The general ones lose disks, and their checkers' excuses know only the director's restarts. All builds there speak one wire, so the model hosts and live tests cover a cut-off [switch](switching-releases.md).
+
 ## Not done
 
-- A new release of Selvedge. A program of another wire version is refused.
 - Replaying captured turns on the new build before it is shipped, which would find a migration's bugs while it can still be undone.
-- Rollouts among the simulator's faults, and on the web page.
+- A metric for a halted rollout. Only the role knows of it.

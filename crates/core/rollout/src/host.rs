@@ -6,6 +6,8 @@ use selvedge_role::tally::Tally;
 
 /// A host that has been silent for so long takes no turn, and holds up none.
 const AWAY_MS: u64 = 20_000;
+/// An older report begins no turn and no switch.
+const FRESH_MS: u64 = 3_000;
 
 /// The totals of a method's runs that tell one build from another.
 #[stored(closed, crate = selvedge_role)]
@@ -102,6 +104,12 @@ pub struct Report {
     pub is_crowded: bool,
     /// Why the fabric can't spare a site, if it can't.
     pub shortage: Option<String>,
+    /// How many of its peers are listed as up.
+    pub peers_up: usize,
+    /// How many of the fabric's are.
+    pub fabric_up: usize,
+    /// Whether it has done its work as the [resumer](crate::Trial::resumer).
+    pub has_resumed: bool,
     /// The runs on its peers since they took this release, or since a trial of it was resumed.
     pub methods: Vec<Runs>,
 }
@@ -122,5 +130,9 @@ impl Host {
     /// Whether it has been silent for a while.
     pub fn is_away(&self, now_ms: u64) -> bool {
         now_ms.abs_diff(self.seen_ms) > AWAY_MS
+    }
+
+    pub(crate) fn is_fresh(&self, now_ms: u64) -> bool {
+        now_ms.abs_diff(self.seen_ms) <= FRESH_MS
     }
 }

@@ -25,6 +25,7 @@ const RULES: [Rule; 2] = [
 /// Says why the trial must halt, if it must. Only reports about this `attempt` count.
 pub(crate) fn judge(trial: &Trial, attempt: u64, hosts: &[Host]) -> Option<String> {
     let (serial, mut new, mut old) = (trial.release.serial(), Vec::new(), Vec::new());
+    let is_switch = hosts.iter().any(|it| it.awaits_switch(attempt));
     for Host { report, before, .. } in hosts {
         before.iter().for_each(|it| it.add_to(&mut old));
         if report.attempt != attempt {
@@ -32,10 +33,12 @@ pub(crate) fn judge(trial: &Trial, attempt: u64, hosts: &[Host]) -> Option<Strin
         }
         match (&report.trouble, &report.change) {
             (Some(Trouble::Failed(why)), _) => return Some(format!("on {}, {why}", report.name)),
-            (Some(Trouble::Refuses(why)), _) if report.site == trial.canary => {
+            (Some(Trouble::Refuses(why)), _) if report.site == trial.canary || is_switch => {
                 return Some(format!("on {}, {why}", report.name));
             }
-            (_, Some(Change::Migrates(what) | Change::Drops(what))) if !trial.may_migrate => {
+            (_, Some(Change::Migrates(what) | Change::Drops(what) | Change::Switches(what)))
+                if !trial.may_migrate =>
+            {
                 return Some(format!(
                     "{what}; if that is meant, go on with `rollout resume --allow-migration`"
                 ));

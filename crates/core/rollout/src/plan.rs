@@ -41,6 +41,8 @@ pub struct Trial {
     pub has_migrated: Option<String>,
     /// The builds that hosts have reported for it.
     pub builds: Vec<String>,
+    /// Once all hosts have gone back, the one that resumes the roles which those builds have blocked.
+    pub resumer: Option<String>,
 }
 
 /// The hosts that may restart their peers now.
@@ -67,6 +69,10 @@ pub struct Plan {
     pub turn: Option<Turn>,
     /// Why it is nobody's, though some host has yet to change.
     pub waits_for: Option<String>,
+    /// When the hosts switch, or did, if `finished` is of a new release of Selvedge.
+    pub switch_ms: Option<u64>,
+    /// In an answer, when that was given.
+    pub now_ms: u64,
 }
 
 impl Plan {

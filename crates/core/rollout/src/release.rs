@@ -98,11 +98,13 @@ pub struct Description {
     pub build: String,
     /// Peers talk only to those with the same.
     pub wire_version: u8,
+    /// Its view rules, likewise.
+    pub rules: u16,
     /// Each kind of role, with its version.
     pub kinds: BTreeMap<String, u32>,
 }
 
-/// What a build does to a kind of role, which needs an operator's consent.
+/// What a build does that needs an operator's consent.
 #[stored(crate = selvedge_role)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -110,13 +112,15 @@ pub enum Change {
     Migrates(String),
     /// It lacks the kind. No call would fail before the last holder of a role has it.
     Drops(String),
+    /// It is of a later release of Selvedge, so all hosts take it at once, and for good.
+    Switches(String),
 }
 
 impl Description {
     /// Says why peers of this build can't take over from those of `old`, or else what they change.
     pub fn follows(&self, old: &Description) -> Result<Option<Change>, String> {
-        if self.wire_version != old.wire_version {
-            return Err("the program is of another release of Selvedge".into());
+        if self.wire_version < old.wire_version || self.rules < old.rules {
+            return Err("the program is of an earlier release of Selvedge".into());
         }
         let mut change = None;
         for (kind, from) in &old.kinds {
@@ -135,6 +139,20 @@ impl Description {
                 ),
             }
         }
+        if self.is_of_later_release(old) {
+            let besides = match change {
+                Some(Change::Migrates(what) | Change::Drops(what)) => format!("{what}, and "),
+                _ => String::new(),
+            };
+            let what = "the program is of a later release of Selvedge, so all hosts will take it \
+                at once, and only a copy of their folders leads back";
+            change = Some(Change::Switches(besides + what));
+        }
         Ok(change)
+    }
+
+    /// Whether its release of Selvedge comes after that of `old`.
+    pub fn is_of_later_release(&self, old: &Description) -> bool {
+        (self.rules, self.wire_version) > (old.rules, old.wire_version)
     }
 }

@@ -81,7 +81,7 @@ impl Rollout {
             self.looked_ms = now_ms;
             self.plan.advance(&hosts(cx)?, now_ms);
         }
-        Ok(self.plan.clone())
+        Ok(Plan { now_ms, ..self.plan.clone() })
     }
 
     /// The plan, and each host's last report.
@@ -105,7 +105,9 @@ impl Rollout {
         let (hosts, now_ms) = (self.order(cx)?, cx.now_ms());
         let last = self.plan.trial.take();
         ensure!(
-            last.as_ref().is_none_or(|it| !matches!(it.phase, Phase::Rolling | Phase::Undoing)),
+            last.as_ref()
+                .is_none_or(|it| it.resumer.is_some()
+                    || !matches!(it.phase, Phase::Rolling | Phase::Undoing)),
             "a rollout is under way: finish, pause or undo it first"
         );
         let earlier = last.iter().map(|it| &it.release).chain(&self.plan.finished);
@@ -173,15 +175,20 @@ impl Rollout {
     }
 
     /// Makes the trial's release the one to go back to. Hosts that are away take it when they return.
+    /// A switch has finished itself.
     pub fn finish(&mut self, cx: &mut Context) -> Result {
         check_caller(cx)?;
         let hosts = hosts(cx)?;
         self.plan.advance(&hosts, cx.now_ms());
+        if self.plan.trial.is_none() && self.plan.switch_ms.is_some() {
+            return Ok(());
+        }
         let is_done = self.plan.turn.is_none() && self.plan.waits_for.is_none();
         let trial = self.open_trial()?;
         ensure!(trial.phase == Phase::Rolling, "the rollout has stopped: resume or undo it");
         ensure!(is_done, "some hosts have yet to take the program");
         self.plan.finished = self.plan.trial.take().map(|it| it.release);
+        self.plan.switch_ms = None;
         Ok(())
     }
 }

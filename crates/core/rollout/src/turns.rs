@@ -9,8 +9,6 @@ use alloc::{format, string::String, vec::Vec};
 
 /// A host that is not ready so long after its turn began halts the trial.
 const LONGEST_TURN_MS: u64 = 15 * 60_000;
-/// Older word of the fabric's health begins no turn.
-const FRESH_MS: u64 = 3_000;
 
 impl Plan {
     /// Judges the trial, and ends or begins a turn.
@@ -40,6 +38,10 @@ impl Plan {
         }
         if self.open_trial().is_some_and(|it| it.phase != Phase::Rolling) {
             return self.turn = None;
+        } else if self.open_trial().is_some() && present.iter().any(|it| it.awaits_switch(attempt))
+        {
+            self.turn = None;
+            return self.waits_for = self.try_switch(&present, now_ms).err();
         } else if busy.is_some() && late.is_none() {
             return;
         }
@@ -80,8 +82,16 @@ impl Plan {
                 // A host that has yet to hear of the order may be about to take the trial.
                 let is_back =
                     |it: &Report| it.runs <= target && !it.is_mixed && it.attempt == attempt;
+                trial.resumer = None;
                 if present.iter().all(|it| is_back(&it.report)) {
-                    trial.phase = Phase::Undone;
+                    if present.iter().any(|it| it.report.has_resumed) {
+                        trial.phase = Phase::Undone;
+                    } else if let Some(first) = present.first().map(|it| &it.report.name) {
+                        trial.resumer = Some(first.clone());
+                        return Err(format!(
+                            "{first} to resume the roles that the build has blocked"
+                        ));
+                    }
                 }
             }
             _ => {}
@@ -103,15 +113,8 @@ impl Plan {
         if let Some(slow) = next.iter().find(|it| !is_prepared(it)) {
             return Err(format!("{} to fetch the program", slow.report.name));
         }
-        let latest = present.iter().max_by_key(|it| it.seen_ms);
-        match latest
-            .filter(|it| now_ms.abs_diff(it.seen_ms) <= FRESH_MS)
-            .map(|it| &it.report.shortage)
-        {
-            Some(None) => {}
-            _ if broken.is_some() => {}
-            Some(Some(why)) => return Err(format!("every slot to have three copies: {why}")),
-            None => return Err("word of the fabric's health".into()),
+        if broken.is_none() {
+            word_of_three_copies(present, now_ms)?;
         }
         if next.iter().any(|it| it.report.is_crowded) {
             next = Vec::from([*broken.unwrap_or(&next[0])]);
@@ -131,5 +134,18 @@ impl Plan {
         }
         let hosts = next.iter().map(|it| it.report.name.clone()).collect();
         self.turn = Some(Turn { hosts, since_ms, ..Turn::default() });
+    }
+}
+
+/// The latest report, if that is fresh and says that no slot is short. Otherwise, what to wait for.
+pub(crate) fn word_of_three_copies<'h>(
+    present: &[&'h Host],
+    now_ms: u64,
+) -> Result<&'h Report, String> {
+    let latest = present.iter().max_by_key(|it| it.seen_ms).filter(|it| it.is_fresh(now_ms));
+    let report = &latest.ok_or("word of the fabric's health")?.report;
+    match &report.shortage {
+        Some(why) => Err(format!("every slot to have three copies: {why}")),
+        None => Ok(report),
     }
 }

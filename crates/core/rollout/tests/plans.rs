@@ -1,11 +1,15 @@
-//! The role against model hosts, which restart slowly, lose power and come back.
+//! The role against followers on model hosts, which restart slowly, lose power and come back.
 
 use selvedge_role::{Call, Env, Input, Registry, Result, State};
-use selvedge_rollout::{Phase, Plan, Program, Release, Report, Rollout, Runs, Signed, Trouble};
+use selvedge_rollout::{
+    Action, Description, Follower, Installed, Look, Phase, Plan, Program, Programs, Release,
+    Report, Rollout, Runs, Signed, Trouble, Watched,
+};
 use selvedge_types::request::CallId;
 use selvedge_types::token::Principal;
 use selvedge_types::{Generation, Hash, Probe, Rng};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 const SITES: usize = 5;
 const STEP_MS: u64 = 500;
@@ -16,13 +20,28 @@ fn release(serial: u64) -> Signed {
     Signed::new(&Release { fabric: 7, serial, programs }, |it| Ok::<_, ()>(it.into())).unwrap()
 }
 
+/// It has one peer.
 #[derive(Default)]
 struct Host {
-    report: Report,
-    /// When its peers serve again.
+    follower: Follower,
+    /// The serial of what its peer runs, and its steps since that began.
+    runs: u64,
+    steps: u64,
+    /// When its peer serves again.
     up_at: u64,
     /// Whether that is because it has taken a turn.
     is_changing: bool,
+    switches_at: Option<u64>,
+    has_full_disk: bool,
+    ignores_rollouts: bool,
+    has_resumed: bool,
+}
+
+impl Host {
+    fn start(&mut self, n: usize, programs: Programs) {
+        (self.runs, self.switches_at) = (programs.current().serial, None);
+        self.follower = Follower::new(format!("h{n}"), programs);
+    }
 }
 
 struct World {
@@ -33,23 +52,31 @@ struct World {
     plan: Plan,
     /// Of 100 runs, how many fail under the old build and the new.
     failures: [u64; 2],
+    /// Whether the new one is of a later release, whose peers talk only to each other.
+    is_switch: bool,
 }
 
 impl World {
     fn new(seed: u64, failures: [u64; 2]) -> World {
-        let host = |n: usize| {
-            let (name, site) = (format!("h{n}"), format!("s{}", n % SITES));
-            let report = Report { peers: vec![name.clone()], name, site, ..Report::default() };
-            Host { report, ..Host::default() }
-        };
-        let (state, plan, hosts) =
-            (State::new(), Plan::default(), (0..2 * SITES).map(host).collect());
+        let mut hosts = Vec::from_iter((0..2 * SITES).map(|_| Host::default()));
+        hosts.iter_mut().enumerate().for_each(|(n, it)| it.start(n, Programs::default()));
+        let (state, plan, rng) = (State::new(), Plan::default(), Rng::new(seed));
         let mut world =
-            World { state, now_ms: 1 << 40, rng: Rng::new(seed), hosts, plan, failures };
+            World { state, now_ms: 1 << 40, rng, hosts, plan, failures, is_switch: false };
         (0..20).for_each(|_| world.step());
         world
             .call(Rollout::of_fabric().start(release(1), Some("s3".into()), 30_000, false))
             .unwrap();
+        world
+    }
+
+    /// A later release has been shipped, and has the operator's consent.
+    fn before_a_switch(seed: u64) -> World {
+        let mut world = World { is_switch: true, ..World::new(seed, [0, 0]) };
+        (0..20).for_each(|_| world.step());
+        let phase = &world.plan.trial.as_ref().unwrap().phase;
+        assert!(matches!(phase, Phase::Halted(why) if why.contains("later release")));
+        world.call(Rollout::of_fabric().resume(true)).unwrap();
         world
     }
 
@@ -80,31 +107,93 @@ impl World {
     fn step(&mut self) {
         self.now_ms += STEP_MS;
         for at in 0..self.hosts.len() {
-            let is_short = self.hosts.iter().any(|it| it.up_at > self.now_ms);
+            let (now_ms, host) = (self.now_ms, &mut self.hosts[at]);
+            if host.switches_at.take_if(|it| *it <= now_ms).is_some() {
+                host.runs = host.follower.programs().current().serial;
+            }
+            if host.up_at <= now_ms && host.switches_at.is_none() && !host.ignores_rollouts {
+                self.report(at);
+                self.act(at);
+            }
+            let changing = self.hosts.iter().enumerate();
+            let mut sites = changing
+                .filter(|it| it.1.is_changing && it.1.up_at > now_ms)
+                .map(|it| it.0 % SITES);
+            let first = sites.next();
+            assert!(sites.all(|it| Some(it) == first), "two sites change at once");
+        }
+    }
+
+    fn report(&mut self, at: usize) {
+        let runs = self.hosts[at].runs;
+        let is_in_reach =
+            |it: &&Host| it.up_at <= self.now_ms && (!self.is_switch || it.runs == runs);
+        let (fabric_up, host) =
+            (self.hosts.iter().filter(is_in_reach).count(), &mut self.hosts[at]);
+        (host.steps, host.is_changing) = (host.steps + 1, false);
+        let (kind, method, failed) =
+            ("index".into(), "record".into(), self.failures[runs as usize]);
+        let look = Look {
+            site: format!("s{}", at % SITES),
+            is_up: true,
+            fabric_up,
+            is_ready: true,
+            shortage: (fabric_up < 2 * SITES).then(|| "a host is down".into()),
+            methods: vec![Runs {
+                kind,
+                method,
+                all: 100 * host.steps,
+                failed: failed * host.steps,
+                refused: 0,
+            }],
+            ..Look::default()
+        };
+        let peer =
+            Watched { name: format!("h{at}"), file: (runs > 0).then_some(runs), look: Some(look) };
+        let report = host.follower.on_looks(vec![peer], None);
+        let plan = (!self.is_switch || fabric_up > SITES)
+            .then(|| self.call(Rollout::of_fabric().report(report)).unwrap());
+        self.hosts[at].follower.on_plan(plan.as_ref());
+        self.plan = plan.unwrap_or(self.plan.clone());
+    }
+
+    fn act(&mut self, at: usize) {
+        while let Some(action) = self.hosts[at].follower.poll() {
+            let other = &self.hosts[self.rng.below(2 * SITES as u64) as usize];
+            let is_later =
+                self.is_switch && other.up_at <= self.now_ms && other.runs > self.hosts[at].runs;
+            let word = other.follower.programs().base.release.clone().filter(|_| is_later);
             let host = &mut self.hosts[at];
-            if host.up_at > self.now_ms {
-                continue;
+            match action {
+                Action::Note(_) | Action::Save => {}
+                Action::Fetch(_) if host.has_full_disk => {
+                    host.follower.on_fetched(Err(Trouble::Fetching("its disk is full".into())));
+                }
+                Action::Fetch(it) => host.follower.on_fetched(Ok(Installed {
+                    serial: it.serial(),
+                    release: Some(it),
+                    digest: Some(Hash::of(b"")),
+                    description: Description {
+                        wire_version: self.is_switch.into(),
+                        ..Description::default()
+                    },
+                })),
+                Action::Replace(_) => {
+                    assert!(!self.is_switch, "a later release was taken in a turn");
+                    (host.runs, host.steps) = (host.follower.programs().current().serial, 0);
+                    // Some are silent for long enough to count as away.
+                    let takes = if self.rng.one_in(5) { 45_000 } else { self.rng.below(4000) };
+                    (host.up_at, host.is_changing) = (self.now_ms + takes, true);
+                }
+                Action::Switch(wait) => {
+                    host.switches_at = Some(self.now_ms + wait.as_millis() as u64)
+                }
+                Action::Resume(attempt, _) => {
+                    host.has_resumed = true;
+                    host.follower.on_resumed(attempt);
+                }
+                Action::Enquire => word.into_iter().for_each(|it| host.follower.on_word(it)),
             }
-            let (kind, method) = ("index".into(), "record".into());
-            let failed = self.failures[host.report.runs as usize];
-            Runs { kind, method, all: 100, failed, refused: 0 }.add_to(&mut host.report.methods);
-            (host.report.is_ready, host.is_changing) = (true, false);
-            host.report.is_prepared = host.report.trouble.is_none();
-            host.report.shortage = is_short.then(|| "a host is down".into());
-            let report = host.report.clone();
-            self.plan = self.call(Rollout::of_fabric().report(report)).unwrap();
-            let (host, target) = (&mut self.hosts[at], self.plan.target_serial());
-            host.report.attempt = self.plan.attempt;
-            if self.plan.is_turn_of(&host.report.name) && host.report.runs != target {
-                (host.report.runs, host.report.methods) = (target, Vec::new());
-                // Some are silent for long enough to count as away.
-                let takes = if self.rng.one_in(5) { 45_000 } else { self.rng.below(4000) };
-                (host.up_at, host.is_changing) = (self.now_ms + takes, true);
-            }
-            let mut changing =
-                self.hosts.iter().filter(|it| it.is_changing && it.up_at > self.now_ms);
-            let first = changing.next().map(|it| &it.report.site);
-            assert!(changing.all(|it| Some(&it.report.site) == first), "two sites change at once");
         }
     }
 
@@ -129,11 +218,11 @@ impl World {
         (0..10).for_each(|_| self.step());
     }
 
-    fn sites_on_trial(&self) -> Vec<&str> {
-        let on_trial = self.hosts.iter().filter(|it| it.report.runs == 1);
-        std::collections::BTreeSet::from_iter(on_trial.map(|it| &it.report.site[..]))
-            .into_iter()
-            .collect()
+    fn sites_on_trial(&self) -> Vec<usize> {
+        Vec::from_iter(
+            (0..SITES)
+                .filter(|site| self.hosts.iter().skip(*site).step_by(SITES).any(|it| it.runs == 1)),
+        )
     }
 }
 
@@ -143,7 +232,7 @@ fn a_build_that_fails_no_more_than_the_old_one_reaches_every_host_a_site_at_a_ti
         let mut world = World::new(seed, [seed % 3 * 5, seed % 3 * 6]);
         assert!(world.call(Rollout::of_fabric().finish()).is_err());
         world.run();
-        assert!(world.hosts.iter().all(|it| it.report.runs == 1), "seed {seed}: {:?}", world.plan);
+        assert!(world.hosts.iter().all(|it| it.runs == 1), "seed {seed}: {:?}", world.plan);
         world.call(Rollout::of_fabric().finish()).unwrap();
         let again = world.call(Rollout::of_fabric().start(release(1), None, 0, false));
         assert!(again.unwrap_err().to_string().contains("signed before"));
@@ -159,24 +248,67 @@ fn a_build_that_fails_more_gets_no_further_than_the_canary_and_is_undone() {
             matches!(world.plan.trial.as_ref().unwrap().phase, Phase::Halted(_)),
             "seed {seed}"
         );
-        assert_eq!(world.sites_on_trial(), ["s3"], "seed {seed}");
+        assert_eq!(world.sites_on_trial(), [3], "seed {seed}");
         world.call(Rollout::of_fabric().undo()).unwrap();
         world.run();
         assert_eq!(world.plan.trial.as_ref().unwrap().phase, Phase::Undone, "seed {seed}");
         assert!(world.sites_on_trial().is_empty(), "seed {seed}");
+        assert!(world.hosts.iter().any(|it| it.has_resumed), "seed {seed}");
     }
 }
 
 #[test]
 fn a_host_that_cannot_fetch_holds_up_no_other_and_catches_up_after_the_finish() {
     let mut world = World::new(1, [0, 0]);
-    world.hosts[0].report.trouble = Some(Trouble::Fetching("its disk is full".into()));
+    world.hosts[0].has_full_disk = true;
     world.run();
-    assert_eq!(world.hosts.iter().position(|it| it.report.runs == 1), Some(1));
+    assert_eq!(world.hosts.iter().position(|it| it.runs == 1), Some(1));
     world.call(Rollout::of_fabric().finish()).unwrap();
-    world.hosts[0].report.trouble = None;
+    world.hosts[0].has_full_disk = false;
     world.run();
-    assert!(world.hosts.iter().all(|it| it.report.runs == 1));
+    assert!(world.hosts.iter().all(|it| it.runs == 1));
+}
+
+#[test]
+fn all_hosts_switch_at_one_moment_and_none_before_every_peer_can() {
+    let mut world = World::before_a_switch(1);
+    for hindrance in [0, 1] {
+        (world.hosts[4].ignores_rollouts, world.hosts[4].up_at) =
+            (hindrance == 0, hindrance * u64::MAX);
+        (0..200).for_each(|_| world.step());
+        assert!(world.sites_on_trial().is_empty() && world.plan.waits_for.is_some());
+    }
+    world.hosts[4].up_at = 0;
+    assert!((0..20).any(|_| (world.step(), !world.sites_on_trial().is_empty()).1));
+    assert!(world.hosts.iter().all(|it| it.runs == 1));
+    world.call(Rollout::of_fabric().finish()).unwrap();
+    assert!(world.call(Rollout::of_fabric().undo()).is_err());
+}
+
+#[test]
+fn a_switch_ends_on_every_host_wherever_it_is_cut_off() {
+    for seed in 0..40 {
+        let mut world = World::before_a_switch(seed);
+        for _ in 0..16 {
+            world.step();
+            for (n, host) in world.hosts.iter_mut().enumerate() {
+                if world.rng.one_in(2 + 3 * seed) {
+                    // What it has saved may be lost with the power, if no peer has run that.
+                    let is_lost = host.runs == 0 && world.rng.one_in(2);
+                    let saved = if is_lost {
+                        Programs::default()
+                    } else {
+                        host.follower.programs().clone()
+                    };
+                    host.start(n, saved);
+                    host.up_at = world.now_ms + world.rng.below(60_000);
+                }
+            }
+            assert!(world.sites_on_trial().is_empty() || world.plan.finished.is_some());
+        }
+        (0..250).for_each(|_| world.step());
+        assert!(world.hosts.iter().all(|it| it.runs == 1), "seed {seed}: {:?}", world.plan);
+    }
 }
 
 #[test]
@@ -193,4 +325,42 @@ fn a_host_admits_only_a_newer_signed_program_for_its_fabric_and_processor() {
     ] {
         assert!(refusal.unwrap_err().contains(cause));
     }
+}
+
+/// The role's keys and values but its replies, in postcard, while the canary runs a build by itself.
+const STATE_1: &[u8] = include_bytes!("fixtures/format-1/state");
+/// What a host and its peers tell each other, which after a switch are of two releases.
+const TALK_1: &str = include_str!("fixtures/format-1/talk.json");
+
+#[test]
+fn a_rollout_that_an_earlier_release_has_stored_goes_on() {
+    let mut world = World::new(1, [0, 0]);
+    (0..30).for_each(|_| world.step());
+    let pairs: Vec<(Vec<u8>, Vec<u8>)> = postcard::from_bytes(STATE_1).unwrap();
+    world.state = pairs.into_iter().map(|(key, value)| (key[..].into(), value.into())).collect();
+    let status = world.call(Rollout::of_fabric().status()).unwrap();
+    assert_eq!((status.state(), status.hosts.len()), ("rolling", 2 * SITES));
+    assert_eq!(status.plan.trial.unwrap().canary, "s3");
+    assert_eq!(status.hosts.iter().filter(|it| it.report.runs == 1).count(), 2);
+    world.run();
+    assert!(world.hosts.iter().all(|it| it.runs == 1));
+    world.call(Rollout::of_fabric().finish()).unwrap();
+}
+
+/// It must be read, and be written with every field that it had.
+#[test]
+fn what_hosts_and_peers_tell_each_other_has_only_gained_fields() {
+    fn has_all(new: &Value, old: &Value) -> bool {
+        match (new, old) {
+            (_, Value::Object(old)) => {
+                old.iter().all(|(name, it)| new.get(name).is_some_and(|new| has_all(new, it)))
+            }
+            (Value::Array(new), Value::Array(old)) => {
+                new.len() == old.len() && new.iter().zip(old).all(|it| has_all(it.0, it.1))
+            }
+            _ => new == old,
+        }
+    }
+    let talk: (Look, Report, Plan, Programs, Release) = serde_json::from_str(TALK_1).unwrap();
+    assert!(has_all(&serde_json::to_value(talk).unwrap(), &TALK_1.parse().unwrap()));
 }

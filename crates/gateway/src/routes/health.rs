@@ -5,6 +5,8 @@ use crate::error::Error;
 use crate::{Gateway, reply};
 use futures_util::future::join_all;
 use selvedge_peer::survey;
+use selvedge_role::Call;
+use selvedge_rollout::{Rollout, Status};
 use selvedge_types::Duration;
 use selvedge_types::operation::{Done, Operation, Topic};
 use serde_json::{Map, Value, json};
@@ -33,6 +35,13 @@ pub async fn status(gateway: &Gateway) -> Answer {
 
 pub async fn fabric(gateway: &Gateway) -> Answer {
     Ok(reply::json(&gateway.visit(|host| host.peer().health(host.now())).await?))
+}
+
+pub async fn rollout(gateway: &Gateway) -> Answer {
+    let question = Rollout::of_fabric().status().into_operation().map_err(Error::from)?;
+    let (_, status) = gateway.caller().execute(question).await?.into_reply()?;
+    let status: Status = Call::decode_reply(&status?)?;
+    Ok(reply::json(&status.summary(&*gateway.view().await?)))
 }
 
 /// Asks a sample of the peers about themselves, as the `status` command does.

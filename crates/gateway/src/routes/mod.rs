@@ -356,6 +356,10 @@ async fn route(
             is("status", "GET", READ)?;
             health::status(gateway).await
         }
+        ["v1", "rollout"] => {
+            is("status", "GET", READ)?;
+            Box::pin(health::rollout(gateway)).await
+        }
         ["v1", "health"] => {
             is("status", "GET", READ)?;
             health::fabric(gateway).await

@@ -32,6 +32,7 @@ pub fn file(name: &str) -> Answer {
         "fabric.js" => (script, include_str!("../../page/fabric.js")),
         "health.js" => (script, include_str!("../../page/health.js")),
         "latency.js" => (script, include_str!("../../page/latency.js")),
+        "rollout.js" => (script, include_str!("../../page/rollout.js")),
         "sites.js" => (script, include_str!("../../page/sites.js")),
         _ => return Err(Error::not_found("the page has no such file")),
     };

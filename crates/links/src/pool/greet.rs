@@ -5,7 +5,7 @@ use super::link::{Phase, Remote};
 use super::{Arrival, Links, endpoint_of};
 use crate::trust::{named, proof::Proof, terms, tls};
 use crate::wake::Key;
-use crate::wire::{Hello, KNOWN_RULES, Signal, Who};
+use crate::wire::{Hello, Signal, Who, rules};
 use rustls::Connection;
 use selvedge_types::History;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, MAX_FRAME_BYTES};
@@ -26,11 +26,12 @@ fn other_release(hello: &Hello) -> String {
         Who::Peer { name, .. } => format!("the peer {name:.64}"),
         Who::Client { .. } | Who::ProvenClient(_) | Who::NamedClient(_) => "the client".into(),
     };
-    let age = if hello.rules < KNOWN_RULES { "an earlier" } else { "a later" };
+    let age = if hello.rules < rules() { "an earlier" } else { "a later" };
     format!(
-        "{who} runs {age} release (view rules {}, not {KNOWN_RULES}), and the two can't work \
+        "{who} runs {age} release (view rules {}, not {}), and the two can't work \
          together: stop all peers, start them all with the later program, and upgrade native clients",
-        hello.rules
+        hello.rules,
+        rules()
     )
 }
 
@@ -161,7 +162,7 @@ impl Links {
             |name| !link.dialled && self.view.as_ref().is_some_and(|it| it.find(name).is_none());
         match &hello.who {
             _ if link.remote.is_some() => Err(reject("a second hello came on one link")),
-            _ if hello.rules != KNOWN_RULES => Err(reject(&other_release(hello))),
+            _ if hello.rules != rules() => Err(reject(&other_release(hello))),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
                 Err(reject("the certificate is not that of the peer named in the hello"))
             }

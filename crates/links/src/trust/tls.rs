@@ -7,7 +7,7 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, ConfigBuilder, Connection, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConfig};
 use std::{sync::Arc, time::Duration};
 
 /// Every peer's certificate has this name, since a dialler knows only an address.
@@ -24,12 +24,12 @@ pub fn subject(name: &str) -> String {
 }
 
 /// Whether the other end showed the certificate of the peer called `name`.
-pub fn is_peer(tls: &Connection, name: &str) -> bool {
+pub fn is_peer(tls: &CommonState, name: &str) -> bool {
     has_name(tls, &subject(name))
 }
 
 /// Whether the other end's certificate has this DNS name.
-pub fn has_name(tls: &Connection, name: &str) -> bool {
+pub fn has_name(tls: &CommonState, name: &str) -> bool {
     let check = || {
         let certificate = ParsedCertificate::try_from(tls.peer_certificates()?.first()?).ok()?;
         verify_server_name(&certificate, &ServerName::try_from(name).ok()?).ok()

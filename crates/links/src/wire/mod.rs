@@ -13,7 +13,7 @@ mod signal;
 
 pub use inbox::{Inbox, Partial, Received};
 pub use outbox::{Outbox, lengths};
-pub use signal::{Hello, KNOWN_RULES, Signal, Ticket, Who};
+pub use signal::{Hello, KNOWN_RULES, Signal, Ticket, Who, pose_as_next_release, rules};
 
 const LANES: usize = 4;
 const SIGNAL_LANE: usize = 0;

@@ -5,6 +5,7 @@ use crate::trust::proof::Proof;
 use selvedge_types::net::{Frame, SocketAddr};
 use selvedge_types::{Bytes, History, SmolStr};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 /// The first byte of every signal: the oldest version that can read it. A later release may add
 /// fields at the end of a signal and keep this, since what follows the known fields is ignored.
@@ -13,6 +14,19 @@ pub const VERSION: u8 = 2;
 
 /// The view rules of this build. It has links only to builds with the same.
 pub const KNOWN_RULES: u16 = 6;
+
+static RULES: AtomicU16 = AtomicU16::new(KNOWN_RULES);
+
+/// The rules that this process names in its hellos.
+pub fn rules() -> u16 {
+    RULES.load(Relaxed)
+}
+
+/// Lets a test's one program stand for two releases, which refuse each other's links.
+#[doc(hidden)]
+pub fn pose_as_next_release() {
+    RULES.store(KNOWN_RULES + 1, Relaxed);
+}
 
 /// A message on lane 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

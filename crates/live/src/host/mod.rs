@@ -243,6 +243,16 @@ impl Host {
         self.links.traffic()
     }
 
+    /// See [`Links::take_enquiries`].
+    pub fn take_enquiries(&mut self, knocks: tokio::sync::mpsc::Sender<crate::Knock>) {
+        self.links.take_enquiries(knocks);
+    }
+
+    /// See [`Links::enquirer`].
+    pub fn enquirer(&self) -> crate::Enquirer {
+        self.links.enquirer()
+    }
+
     /// Listens for links on `address` from now on, if it can.
     pub fn listen_on(&mut self, address: SocketAddr) -> Result<()> {
         if self.listen != address {

@@ -1,5 +1,6 @@
 //! `selvedge status`.
 
+use super::rollout::status::{headlines, open_rollout};
 use crate::Program;
 use crate::cli::{Fabric, Session, output, rotation, sites, standstill, wording};
 use anyhow::{Context, Result};
@@ -67,6 +68,8 @@ struct Report {
     by_site: BTreeMap<SmolStr, SiteSurvey>,
     /// `None` if no peer answers.
     health: Option<Verdict>,
+    /// One that has yet to be finished or undone.
+    rollout: Option<selvedge_rollout::Summary>,
     problems: Vec<String>,
 }
 
@@ -123,8 +126,11 @@ async fn survey(session: &Session, all: bool) -> Report {
     );
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref());
     problems.splice(..0, standstill::problems(session, statuses).await);
+    let mut rollout = None;
     if health.is_some() && count("majority") > 0 {
-        problems.extend(super::mirror::problems(session).await);
+        let stale;
+        (stale, rollout) = tokio::join!(super::mirror::problems(session), open_rollout(session));
+        problems.extend(stale);
     }
     Report {
         view: view.version().0,
@@ -158,6 +164,7 @@ async fn survey(session: &Session, all: bool) -> Report {
             answers.iter().filter_map(|(peer, it)| Some((*peer, it.as_ref()?))),
         ),
         health,
+        rollout,
         problems,
     }
 }
@@ -259,6 +266,7 @@ impl Report {
             ),
         ];
         rows.extend(sites::builds(self.by_site.values()).map(|text| ("Builds", text)));
+        rows.extend(self.rollout.iter().flat_map(headlines).map(|text| ("Rollout", text)));
         if self.peers_behind_nat > 0 {
             let (hidden, peers) = (self.peers_behind_nat, self.peers);
             rows.push(("NAT", format!("{hidden} of {peers} peers are reached through relays")));

@@ -301,7 +301,7 @@ fn each_route_takes_only_the_tokens_that_it_should() {
             "RWA",
             "GET /metrics, GET /v1/status, GET /v1/health, GET /v1/sites, GET /v1/overview, \
              GET /v1/peers, GET /v1/roles, GET /v1/stored-roles, GET /v1/pins, GET /v1/space, \
-             GET /v1/lost-chunks, GET /v1/placement/roles/list/own, GET /v1/explain/chunks/HASH, \
+             GET /v1/rollout, GET /v1/lost-chunks, GET /v1/placement/roles/list/own, GET /v1/explain/chunks/HASH, \
              GET /v1/placement/chunks/HASH, GET /v1/explain/roles/list/own",
         ),
         (

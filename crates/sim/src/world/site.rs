@@ -52,6 +52,8 @@ pub enum Seen {
     Outside(OpId, Box<OutsideEffect>),
     /// A peer told the operator that this order is carried out.
     Ordered(OpId),
+    /// A peer answered a rollout's host or operator.
+    Answered(OpId, Box<selvedge_types::operation::Outcome>),
     /// The process reached a moment at which a fault is aimed.
     Tripped(&'static str),
     /// The process gave up, for this reason.

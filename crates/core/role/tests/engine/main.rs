@@ -17,6 +17,7 @@ mod flows;
 mod half_done;
 mod inn;
 mod inputs;
+mod kept_failures;
 mod lifecycle;
 mod lost_replies;
 mod maps;

@@ -8,10 +8,10 @@ use super::issue::Bundle;
 use crate::Program;
 use crate::cli::{is_name, resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
-use follow::Follower;
+use follow::Following;
 use futures_util::future::OptionFuture;
 use peers::{Peer, Peers};
-use programs::Programs;
+use programs::Folder;
 use rustix::process::Signal;
 use selvedge_live::Credentials;
 use selvedge_scenario::Capacity;
@@ -93,10 +93,10 @@ async fn supervise(args: &Args, program: &Program) -> Result<ExitCode> {
         .with_context(|| format!("can't open {}", args.dir.display()))?;
     lock.try_lock().with_context(|| format!("{} is in use", args.dir.display()))?;
     let peers = RefCell::new(Peers::new(plan(args)?, &args.dir, args.records.is_none())?);
-    let open = || Programs::open(&args.dir, super::rollout::describe(program));
+    let open = || Folder::open(&args.dir, super::rollout::describe(program));
     let programs = args.follow_rollouts.then(open).transpose()?;
-    let follower = programs.map(|it| Follower::new(&peers, Bundle(args.dir.clone()), it));
-    let mut following = std::pin::pin!(OptionFuture::from(follower.map(Follower::run)));
+    let follower = programs.map(|it| Following::new(&peers, Bundle(args.dir.clone()), it));
+    let mut following = std::pin::pin!(OptionFuture::from(follower.map(Following::run)));
     // What a follower changes is seen to at the next look.
     let longest_rest = Duration::from_secs(if args.follow_rollouts { 1 } else { 3600 });
     loop {

@@ -1,16 +1,18 @@
 //! A host's processes: starting them, and starting again those that die.
 
 use super::warn;
+use crate::commands::peer::hatch::{Hatch, Why};
 use crate::commands::peer::{REMOVED, signals};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use selvedge_types::Backoff;
 use serde_json::{Value, json};
 use std::ffi::OsString;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 /// The wait before a restart doubles from a second to about a minute.
@@ -22,13 +24,15 @@ const START_WITHIN: Duration = Duration::from_secs(120);
 /// A process that is being replaced has its transfers cut off, and is then killed.
 const HURRYING: [(Duration, Signal); 2] =
     [(Duration::from_secs(300), Signal::TERM), (Duration::from_secs(400), Signal::KILL)];
+/// Clients that have waited so long for a new process are better refused.
+const LISTENERS_KEPT: Duration = Duration::from_secs(10);
 /// The exit code for bad options.
 const BAD_OPTIONS: i32 = 2;
 
 /// One peer, through all its processes.
 pub struct Peer {
     pub name: String,
-    arguments: Vec<OsString>,
+    pub arguments: Vec<OsString>,
     /// Its entry in `host.json`, but for what changes with its process.
     listing: Value,
     child: Option<Child>,
@@ -43,6 +47,10 @@ pub struct Peer {
     pub is_proven: bool,
     /// When its process was told to make way for another program, and how often it has been hurried.
     replaced: Option<(Instant, usize)>,
+    /// This end of its process's standard input.
+    hatch: Option<Hatch>,
+    /// The listeners that its last process has left for the next, and when they came.
+    listeners: Option<(Instant, Vec<OwnedFd>)>,
 }
 
 impl Peer {
@@ -59,11 +67,34 @@ impl Peer {
             program,
             is_proven: true,
             replaced,
+            hatch: None,
+            listeners: None,
         }
     }
 
     fn signal(&self, signal: Signal) {
         self.child.iter().for_each(|child| _ = kill_process(Pid::from_child(child), signal));
+    }
+
+    /// Its process, unless that is being replaced.
+    pub fn staying(&self) -> Option<u32> {
+        self.child.as_ref().filter(|_| self.replaced.is_none()).map(Child::id)
+    }
+
+    fn make_way(&mut self, why: Why) {
+        if self.staying().is_some() {
+            self.hatch.iter().for_each(|it| it.tell(why));
+            self.signal(if self.is_proven { Signal::TERM } else { Signal::KILL });
+            self.replaced = Some((Instant::now(), 0));
+        }
+    }
+
+    fn keep_listeners(&mut self) {
+        let is_taken = self.is_proven && self.staying().is_some();
+        self.listeners.take_if(|it| is_taken || it.0.elapsed() > LISTENERS_KEPT);
+        if let Some(listeners) = self.hatch.as_ref().and_then(Hatch::take) {
+            self.listeners = Some((Instant::now(), listeners));
+        }
     }
 
     fn hurry(&mut self) {
@@ -78,9 +109,11 @@ impl Peer {
         let named = self.program.as_deref().unwrap_or(own);
         let mut command = Command::new(self.program.as_deref().unwrap_or(running_program(own)));
         command.arg0(named).args(&self.arguments).envs(selvedge_live::PEER_ENVIRONMENT);
+        let (hatch, input) = Hatch::pair()?;
+        self.hatch.insert(hatch).put(self.listeners.as_ref().map_or(&[], |it| &it.1));
         // A peer inherits the mask, so a signal that is passed on waits until the peer listens for it.
         signals().thread_block()?;
-        let child = command.stdin(Stdio::null()).spawn();
+        let child = command.stdin(input).spawn();
         signals().thread_unblock()?;
         let child = child.with_context(|| format!("can't start the peer {}", self.name))?;
         let words = [named.as_os_str()].into_iter().chain(command.get_args());
@@ -143,28 +176,32 @@ impl Peers {
         (self.restarts, self.is_stopping) = (false, true);
         // One that is being replaced has had its signal, and a second would cut its transfers off.
         for peer in &mut self.all {
+            peer.listeners = None;
             if peer.replaced.take().is_none() {
                 peer.signal(Signal::TERM);
             }
         }
     }
 
-    /// The names and processes of those that run, and are not being replaced.
-    pub fn running(&self) -> Vec<(String, u32)> {
-        let staying = self.all.iter().filter(|it| it.replaced.is_none());
-        staying.filter_map(|it| Some((it.name.clone(), it.child.as_ref()?.id()))).collect()
+    /// Has all peers take no more HTTP requests, and go on serving each other.
+    pub fn close_gateways(&mut self) {
+        let all = self.all.iter_mut().filter(|_| !self.is_stopping);
+        all.for_each(|it| it.make_way(Why::Switching));
+    }
+
+    /// They would find nobody to hand their roles to, and their boot records vouch for their folders.
+    pub fn kill_those_making_way(&mut self) {
+        self.all.iter().filter(|it| it.replaced.is_some()).for_each(|it| it.signal(Signal::KILL));
     }
 
     /// Has the chosen peers run `program`. Each stops in order, unless it has never answered.
-    pub fn switch(&mut self, program: Option<&Path>, is_chosen: impl Fn(&str) -> bool) {
+    pub fn replace(&mut self, program: Option<&Path>, is_chosen: impl Fn(&str) -> bool) {
         let differs = |it: &&mut Peer| it.program.as_deref() != program && !self.is_stopping;
         for peer in self.all.iter_mut().filter(differs).filter(|it| is_chosen(&it.name)) {
             if peer.child.is_none() {
                 peer.at = Instant::now();
-            } else if peer.replaced.is_none() {
-                peer.signal(if peer.is_proven { Signal::TERM } else { Signal::KILL });
-                peer.replaced = Some((Instant::now(), 0));
             }
+            peer.make_way(Why::Replaced);
             (peer.program, peer.is_proven) = (program.map(Into::into), false);
             (peer.failures, peer.has_never_run) = (0, false);
         }
@@ -177,6 +214,7 @@ impl Peers {
             let ended = peer.child.as_mut().and_then(|it| it.try_wait().ok()?);
             has_changed |= ended.is_some() && self.restarts;
             peer.hurry();
+            peer.keep_listeners();
             if ended.is_none_or(|status| self.on_end(&mut peer, status)) {
                 self.all.push(peer);
             }

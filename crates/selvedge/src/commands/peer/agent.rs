@@ -1,50 +1,43 @@
 //! How `host`, which has no token, reaches the fabric: through its peers.
 //!
 //! Each question has a connection of its own, to an abstract socket that is named after the peer's
-//! process. Either end talks only to the process that it expects.
+//! process. Either end talks only to the process that it expects. After a switch the host is of
+//! an earlier release than its peers, so **questions and answers may only gain fields.**
 
+use super::news::News;
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
+use selvedge_client::{Control, Selection};
 use selvedge_live::{Host, PeerHandle};
-use selvedge_peer::Condition;
-use selvedge_role::Call;
-use selvedge_rollout::{Plan, Program, Report, Rollout, Runs};
+use selvedge_role::{Call, listing};
+use selvedge_rollout::{Look, Plan, Program, Report, Rollout, Signed};
 use selvedge_types::Hash;
 use selvedge_types::file::{self, ChunkList, FileError};
 use selvedge_types::operation::Operation;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
 /// So many parts of a program are under way, which leaves the line to users.
 const WINDOW: usize = 4;
+/// A reader that takes longer over one part has gone.
+const LONGEST_WRITE: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
-    /// Gives a [`Look`].
-    Look,
+    /// Gives a [`Look`], and takes the last finished release that the host has.
+    Look(Option<Signed>),
     /// Gives the [`Plan`].
     Report(Box<Report>),
-    /// Writes the program to this file.
-    Fetch(Program, PathBuf),
-}
-
-/// A peer's state.
-#[derive(Serialize, Deserialize)]
-pub struct Look {
-    /// Tells its counts from those of an earlier process.
-    pub process: u64,
-    pub site: String,
-    pub is_ready: bool,
-    /// Whether one of its slots has two holders in its site.
-    pub is_crowded: bool,
-    /// Why the fabric can't spare a peer, if it can't.
-    pub shortage: Option<String>,
-    pub methods: Vec<Runs>,
-    /// The methods that have lately run away on this peer and build, by the ids of their reports.
-    pub runaways: Vec<(u64, String)>,
+    /// Writes the program to this file, from the fabric or else from this peer of a later release.
+    Fetch(Program, PathBuf, Option<SocketAddr>),
+    /// Resumes the roles in which only these builds have had methods set aside.
+    Resume(Vec<String>),
+    /// Gives a [`Word`](super::news::Word), if there is one.
+    Enquire,
 }
 
 fn address(pid: u32) -> String {
@@ -66,15 +59,16 @@ pub async fn ask<T: DeserializeOwned>(pid: u32, question: &Question) -> Result<T
 }
 
 /// Answers this process's parent from now on.
-pub fn serve(peer: PeerHandle) -> Result<()> {
+pub fn serve(news: News) -> Result<()> {
     let listener =
         UnixListener::bind(address(std::process::id())).context("can't listen for `host`")?;
     let (parent, process) = (std::os::unix::process::parent_id(), selvedge_live::random());
+    tokio::spawn(news.clone().serve());
     tokio::spawn(async move {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) if is_of(&stream, parent) => {
-                    tokio::spawn(converse(stream, peer.clone(), process));
+                    tokio::spawn(converse(stream, news.clone(), process));
                 }
                 Ok(_) => {}
                 Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
@@ -84,49 +78,32 @@ pub fn serve(peer: PeerHandle) -> Result<()> {
     Ok(())
 }
 
-async fn converse(mut stream: UnixStream, peer: PeerHandle, process: u64) -> Result<()> {
+async fn converse(mut stream: UnixStream, news: News, process: u64) -> Result<()> {
     fn encode(answer: Result<impl Serialize>) -> serde_json::Result<Vec<u8>> {
         serde_json::to_vec(&answer.map_err(|error| format!("{error:#}")))
     }
-    let mut question = Vec::new();
+    let (peer, mut question) = (&news.peer, Vec::new());
     stream.read_to_end(&mut question).await?;
     let answer = match serde_json::from_slice(&question)? {
-        Question::Look => {
+        Question::Look(release) => {
+            news.release.send_replace(release);
             encode(peer.visit(move |it| look(it, process)).await.context("it has stopped"))
         }
-        Question::Report(it) => encode(report(&peer, *it).await),
-        Question::Fetch(program, path) => encode(fetch(&peer, &program, &path).await),
+        Question::Report(it) => encode(report(peer, *it).await),
+        Question::Fetch(program, path, source) => {
+            encode(fetch(&news, &program, &path, source).await)
+        }
+        Question::Resume(builds) => encode(resume(peer, &builds).await),
+        Question::Enquire => encode(Ok(news.enquire().await)),
     };
     Ok(stream.write_all(&answer?).await?)
 }
 
 fn look(host: &mut Host, process: u64) -> Look {
-    let (peer, now) = (host.peer(), host.now());
-    let (status, health) = (peer.status(now), peer.health(now));
-    let is_crowded = peer.view().is_some_and(|view| {
-        let Some(me) = view.find(&status.id) else { return false };
-        let site = |it| view.member(it).map(|it| it.site);
-        view.slots_of(me)
-            .any(|slot| view.slot(slot).members().any(|it| it != me && site(it) == site(me)))
-    });
-    let is_whole = health.condition != Condition::Unknown
-        && health.age_ms.is_some()
-        && health.slots_short + health.slots_unavailable == 0;
-    let here = selvedge_live::place_of_runaway(&status.id, &status.build);
-    let own = peer.runaways().filter(|it| it.cause.ends_with(&here));
-    Look {
-        process,
-        site: status.site.into(),
-        is_ready: status.ready,
-        is_crowded,
-        shortage: (!is_whole).then_some(health.text),
-        methods: status.methods.iter().map(Runs::from).collect(),
-        runaways: own
-            .map(|it| {
-                (it.id, format!("the method {} of {} ran away: {}", it.method, it.role, it.cause))
-            })
-            .collect(),
-    }
+    static BUILD: std::sync::LazyLock<selvedge_types::SmolStr> =
+        std::sync::LazyLock::new(selvedge_live::build);
+    let here = selvedge_live::place_of_runaway(host.peer().name(), &BUILD);
+    Look::at(host.peer(), host.now(), process, &here)
 }
 
 async fn report(peer: &PeerHandle, report: Report) -> Result<Plan> {
@@ -134,7 +111,51 @@ async fn report(peer: &PeerHandle, report: Report) -> Result<Plan> {
     Ok(Call::decode_outcome(peer.execute(operation).await)?)
 }
 
-async fn fetch(peer: &PeerHandle, program: &Program, path: &Path) -> Result<()> {
+async fn resume(peer: &PeerHandle, builds: &[String]) -> Result<()> {
+    let is_their_fault = |cause: &String| builds.iter().any(|it| cause.ends_with(it));
+    peer.execute(Operation::ConfirmView).await?;
+    let view =
+        peer.visit(|it| it.peer().view().cloned()).await.flatten().context("it has no view")?;
+    let mut selection = Selection { kind: None, after: None, limit: 10_000 };
+    loop {
+        let execute = |operation| peer.execute(operation);
+        let roles = listing::list(view.informants()?, selection.clone(), execute).await?;
+        for it in roles.iter().filter(|it| !it.suspended && !it.set_aside.is_empty()) {
+            if it.set_aside.values().all(is_their_fault) {
+                let resumed = peer.execute(Control::Resume.operation(it.role.clone())).await;
+                Call::<()>::decode_outcome(resumed)?;
+            }
+        }
+        match roles.get(selection.limit - 1) {
+            Some(last) => selection.after = Some(last.role.clone()),
+            None => return Ok(()),
+        }
+    }
+}
+
+async fn fetch(
+    news: &News,
+    program: &Program,
+    path: &Path,
+    source: Option<SocketAddr>,
+) -> Result<()> {
+    let mut file = tokio::fs::File::create(path).await?;
+    match source {
+        Some(source) => news.fetch(source, program, &mut file).await?,
+        None => read_program(&news.peer, program, &mut file).await?,
+    }
+    file.flush().await?;
+    // No process may have it open for writing when it is run.
+    drop(file.into_std().await);
+    Ok(())
+}
+
+/// Copies `program` from the fabric.
+pub async fn read_program(
+    peer: &PeerHandle,
+    program: &Program,
+    to: &mut (impl AsyncWrite + Unpin),
+) -> Result<()> {
     let get = async |hash: Hash| {
         let in_turn = |it| file::in_turn(it, true, |it| peer.execute(it), tokio::time::sleep);
         let read = file::persist(Operation::Get(hash), in_turn, tokio::time::sleep).await;
@@ -142,12 +163,8 @@ async fn fetch(peer: &PeerHandle, program: &Program, path: &Path) -> Result<()> 
     };
     let root = ChunkList::decode(&get(program.file).await?)?;
     let mut parts = file::read(&root, 0..program.bytes.min(root.bytes()), WINDOW, get);
-    let mut file = tokio::fs::File::create(path).await?;
     while let Some(part) = parts.try_next().await? {
-        file.write_all(&part).await?;
+        tokio::time::timeout(LONGEST_WRITE, to.write_all(&part)).await??;
     }
-    file.flush().await?;
-    // No process may have it open for writing when it is run.
-    drop(file.into_std().await);
     Ok(())
 }

@@ -3,7 +3,9 @@
 mod addresses;
 pub(super) mod agent;
 mod growth;
+pub(super) mod hatch;
 mod heap;
+pub(super) mod news;
 mod options;
 mod terms;
 mod volume;
@@ -12,16 +14,19 @@ use crate::Program;
 use crate::cli::resolve;
 use addresses::Addresses;
 use anyhow::{Context, Result, bail, ensure};
+use hatch::{Hatch, Why};
 use nix::sys::signal::SigSet;
 use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
 use selvedge_live::{
-    Credentials, Host, Limits, Removed, Replaced, Running, Settings, StartsOver, runs_at,
+    Credentials, Host, Limits, PeerHandle, Removed, Replaced, Running, Settings, StartsOver,
+    runs_at,
 };
 use std::cell::Cell;
 use std::io::IsTerminal;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering::SeqCst;
@@ -38,6 +43,10 @@ const STOP: Duration = Duration::from_secs(60);
 pub(super) const REMOVED: u8 = 3;
 /// Under a lower cap, control traffic could leave too little for anything else.
 const LEAST_UPLOAD: selvedge_scenario::Rate = selvedge_scenario::Rate(500_000);
+/// A process that has inherited clients has them wait no longer for its admission.
+const ADMISSION: Duration = Duration::from_secs(6);
+/// At a switch, a peer that its host has not killed by then stops in order.
+const SWITCH: Duration = Duration::from_secs(10);
 /// How many lines may wait for the log.
 const LOG_LINES: usize = 1024;
 
@@ -61,6 +70,11 @@ pub struct Args {
     // See journal/decisions/roles/rollouts.md.
     #[arg(long, hide = true)]
     agent: bool,
+    /// Reads its options and credentials, and exits.
+    // Gains a host proof that a new release can start there. Off, since it runs no peer. `host` turns
+    // it on before a switch. See journal/decisions/roles/switching-releases.md.
+    #[arg(long, hide = true)]
+    rehearse: bool,
     /// Appends views and activations to this file, for a run's checkers.
     // Lets a checker see two owners of one role. Off, since the file grows without end. Turn it on
     // in test runs. The gain is not measured, and has no journal entry.
@@ -194,6 +208,17 @@ async fn ensure_sole_process(settings: &Settings) -> Result<()> {
     Ok(())
 }
 
+/// Ends once the peer can pass requests on.
+async fn admission(peer: &PeerHandle) {
+    let is_in = |host: &mut Host| {
+        let status = host.peer().status(host.now());
+        status.admitted && status.majority
+    };
+    while peer.visit(is_in).await == Some(false) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -221,7 +246,10 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
          or --allow-plain-http"
     );
     options.credentials.iter().try_for_each(|file| volume::check(&settings.dir, file))?;
-    let Settings { credentials, site, advertise, memory_bytes, .. } = settings.clone();
+    if args.rehearse {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let Settings { credentials, site, advertise, memory_bytes, seeds, .. } = settings.clone();
     // The peers of one host share a log, so every line names its own. In JSON, `name` is
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
@@ -252,12 +280,18 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         )
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
-    let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
-    if let Some(address) = s3 {
-        server.serve_s3(selvedge_live::listen(address)?);
-    }
+    let server = Server::new(gateway, tls);
+    let hatch = args.agent.then(Hatch::to_host).transpose()?;
+    let inherited = hatch.as_ref().and_then(Hatch::take).unwrap_or_default();
+    let listen = |address| hatch::listen(&inherited, address);
+    let (listener, s3) = (listen(http)?, s3.map(listen).transpose()?);
+    let listeners = [&listener].into_iter().chain(&s3).map(|it| it.as_fd().try_clone_to_owned());
+    let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
+    let is_heir = !inherited.is_empty();
+    drop(inherited);
     if args.agent {
-        agent::serve(handle.clone())?;
+        let (name, release) = (credentials.name.clone(), Default::default());
+        agent::serve(news::News { peer: handle.clone(), name, seeds, release })?;
     }
     tracing::info!(%site, %advertise, %http, "started");
 
@@ -269,11 +303,35 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     };
     let is_stopping = Cell::new(false);
     let stop = async {
-        let first = signalled().await;
+        let open = async {
+            if is_heir {
+                let _ = tokio::time::timeout(ADMISSION, admission(&handle)).await;
+            }
+            server.serve_http(listener);
+            s3.into_iter().for_each(|it| server.serve_s3(it));
+            std::future::pending().await
+        };
+        let first = tokio::select! {
+            first = signalled() => first,
+            never = open => never,
+        };
         is_stopping.set(true);
+        let why = hatch.as_ref().and_then(Hatch::told);
+        hatch.iter().filter(|_| why.is_some()).for_each(|it| it.put(&listeners));
+        drop(listeners);
+        let close = async {
+            if why.is_some() {
+                server.make_way().await
+            } else {
+                server.close().await
+            }
+            if why == Some(Why::Switching) {
+                tokio::time::sleep(SWITCH).await;
+            }
+        };
         tracing::info!("stopping in order, once the HTTP requests have ended");
         tokio::select! {
-            () = server.close() => {}
+            () = close => {}
             () = async { while signalled().await < first + ECHO {} } => {
                 tracing::warn!("a second signal cuts off the HTTP requests");
             }

@@ -1,16 +1,18 @@
 //! `selvedge rollout`.
 
 mod ship;
-mod status;
+pub(super) mod status;
 
 use crate::Program;
 use crate::cli::{Fabric, Output, Session};
 use anyhow::Result;
-use selvedge_client::{Control, Selection};
 use selvedge_rollout::{Description, Phase, Rollout, Status};
 use selvedge_types::net::WIRE_VERSION;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// How long a wait goes on with no answer from the fabric.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Ship a new build to the hosts that follow rollouts, a site at a time
 #[derive(clap::Args)]
@@ -62,7 +64,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Consent {
-    /// Let the build raise the version of a kind of role, or lack a kind
+    /// Let the build raise the version of a kind of role, lack a kind, or be of a later release of Selvedge
     // Gains a way to ship a migration. Off, since `undo` can't follow one. Turn it on for a build
     // that is meant to migrate. See journal/decisions/roles/rollouts.md.
     #[arg(long)]
@@ -76,7 +78,7 @@ pub fn run(Args { action }: Args, program: &Program) -> Result<ExitCode> {
         Action::Status { wait, fabric } => {
             let mut has_halted = false;
             let code = fabric.run(async |session| {
-                let status = read_when(session, |it| !wait || status::is_at_rest(it)).await?;
+                let status = read_when(session, |it| !wait || it.is_at_rest()).await?;
                 has_halted = status
                     .plan
                     .trial
@@ -96,8 +98,7 @@ pub fn run(Args { action }: Args, program: &Program) -> Result<ExitCode> {
         }),
         Action::Undo { fabric } => fabric.run(async |session| {
             session.client.invoke(rollout.undo()).await?;
-            let status = read_when(session, status::is_at_rest).await?;
-            bring_methods_back(session, &status).await?;
+            let status = read_when(session, Status::is_at_rest).await?;
             ship::drop_old_programs(session, &status).await?;
             status::print(session, &status)
         }),
@@ -118,6 +119,7 @@ pub(super) fn describe(program: &Program) -> Description {
     Description {
         build: selvedge_live::build().into(),
         wire_version: WIRE_VERSION,
+        rules: selvedge_live::rules(),
         kinds: kinds.collect(),
     }
 }
@@ -126,34 +128,17 @@ async fn show(session: &Session) -> Result<()> {
     status::print(session, &read_when(session, |_| true).await?)
 }
 
-/// Peers restart meanwhile, so a read that fails is made again once one has succeeded.
+/// Peers restart meanwhile, so reads may fail for a while once one has succeeded.
 async fn read_when(session: &Session, is_wanted: impl Fn(&Status) -> bool) -> Result<Status> {
     let read = || session.client.invoke(Rollout::of_fabric().status());
-    let mut status = read().await?;
+    let (mut status, mut heard) = (read().await?, Instant::now());
     while !is_wanted(&status) {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        status = read().await.unwrap_or(status);
+        match read().await {
+            Ok(new) => (status, heard) = (new, Instant::now()),
+            Err(error) if heard.elapsed() > PATIENCE => return Err(error.into()),
+            Err(_) => {}
+        }
     }
     Ok(status)
-}
-
-/// Resumes the roles in which only the undone build has had methods set aside.
-async fn bring_methods_back(session: &Session, status: &Status) -> Result<()> {
-    let Some(trial) = status.plan.trial.as_ref().filter(|it| it.phase == Phase::Undone) else {
-        return Ok(());
-    };
-    let is_its_fault = |cause: &String| trial.builds.iter().any(|it| cause.ends_with(it));
-    let mut selection = Selection { kind: None, after: None, limit: 10_000 };
-    loop {
-        let roles = session.client.roles(selection.clone()).await?;
-        for it in roles.iter().filter(|it| !it.suspended && !it.set_aside.is_empty()) {
-            if it.set_aside.values().all(is_its_fault) {
-                session.client.control(it.role.clone(), Control::Resume).await?;
-            }
-        }
-        match roles.get(selection.limit - 1) {
-            Some(last) => selection.after = Some(last.role.clone()),
-            None => return Ok(()),
-        }
-    }
 }
