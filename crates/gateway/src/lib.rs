@@ -19,6 +19,7 @@ mod routes;
 mod server;
 mod sharing;
 mod threads;
+mod timing;
 mod transfers;
 mod upload;
 
@@ -46,6 +47,7 @@ pub struct Gateway {
     connections: Arc<Connections>,
     cap: Option<capped::Cap>,
     metrics: Metrics,
+    noted: timing::Noted,
     turnstile: patron::Turnstile,
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
@@ -76,6 +78,7 @@ impl Gateway {
             connections: Arc::new(Connections::new(Budgets::default())),
             cap: None,
             metrics: Metrics::default(),
+            noted: Default::default(),
             lengths: Default::default(),
             turnstile: Default::default(),
             proxies: Vec::new(),

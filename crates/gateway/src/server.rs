@@ -220,14 +220,19 @@ impl Acceptor {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request: Request<_>| {
             on.note_head();
+            let began = std::time::Instant::now();
             let patron = gateway.patron(from, request.headers());
             gateway.connections.assign(on, patron);
             let program = crate::patron::program(patron, request.headers());
             gateway.turnstile.pass(program, move || async move {
+                let timing = crate::timing::Timing::of(&request, on, began);
                 let (mut reply, replying) = match is_s3 {
                     true => Box::pin(on.answering(routes::s3::answer(gateway, on, request))).await,
                     false => on.answering(routes::answer(gateway, on, request)).await,
                 };
+                if timing.is_slow() {
+                    Box::pin(timing.tell(gateway, on, &mut reply, is_s3)).await;
+                }
                 reply
                     .headers_mut()
                     .entry("cache-control")

@@ -96,13 +96,16 @@ impl Upload {
         }
         let since = Instant::now() - self.waited;
         let frame = self.charge.connection().receiving(since, self.body.frame()).await;
+        let waited = since.elapsed();
+        let micros = (waited - self.waited).as_micros() as u64;
+        self.connection().upload_micros.fetch_add(micros, std::sync::atomic::Ordering::Relaxed);
         self.has_ended = frame.is_none();
         let Some(frame) = frame else { return Ok(None) };
         let piece = frame.map_err(unreadable)?.into_data().unwrap_or_default();
         let steps = self.arrived / SMALL_BYTES;
         self.arrived += piece.len();
         let is_progress = self.arrived / SMALL_BYTES > steps;
-        self.waited = if is_progress { Duration::ZERO } else { since.elapsed() };
+        self.waited = if is_progress { Duration::ZERO } else { waited };
         if self.arrived > SMALL_BYTES {
             self.charge.raise_to(self.arrived.min(most))?;
         }

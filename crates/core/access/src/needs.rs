@@ -105,6 +105,7 @@ impl<'a> Need<'a> {
                 | Topic::Replicas { .. }
                 | Topic::Space
                 | Topic::Mishaps
+                | Topic::Slow
                 | Topic::Lent(_)
                 | Topic::Copies(_),
             ) => Need::Level(Access::Read, "look at the fabric's peers"),

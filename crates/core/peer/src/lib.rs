@@ -11,6 +11,7 @@
 //! | `data_plane`, `dozing` | Joining the holder, the owner, repair and serving; when they are left alone |
 //! | `orders` | Operators' orders |
 //! | `status` | What the peer tells about itself |
+//! | `slow` | Its gateway's slowest requests |
 //! | `quota` | Keeping to the peer's size |
 //! | `stall` | Noticing that the disk has stalled |
 //! | `disk_report` | Telling the view that the disk is full, failing or short of space |
@@ -31,6 +32,7 @@ mod orders;
 mod parking;
 mod peer;
 mod quota;
+mod slow;
 mod stall;
 mod status;
 pub mod survey;
@@ -51,8 +53,10 @@ pub use selvedge_membership::{Identity, SoleRights, founding_files, paxos::Quoru
 pub use selvedge_repair::anti_entropy::AntiEntropyMessage;
 pub use selvedge_repair::health::{Cause, Condition, Drain, Trouble, Verdict};
 pub use selvedge_repair::restore::Restoring;
+pub use selvedge_router::SLOW;
 pub use selvedge_serve::home::{CacheCounters, CacheStatus};
 pub use selvedge_store::records_in;
+pub use slow::SlowRequest;
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
 pub use tuning::Tuning;
 

@@ -288,6 +288,20 @@ impl Peer {
         self.state.data_plane.iter().flat_map(|it| it.owners.runaways().all())
     }
 
+    /// Lists a request of the gateway's client `patron` that has just ended, and gives its cause.
+    pub fn note_slow(
+        &mut self,
+        now: Now,
+        patron: selvedge_types::op_id::Patron,
+        took: selvedge_types::Duration,
+        request: crate::SlowRequest,
+    ) -> Option<String> {
+        let since = selvedge_types::Time(now.time.0.saturating_sub(took.as_nanos() as u64));
+        let cause = self.state.router.explain_delay(patron, since, &request.request);
+        self.state.slow.add(now.time, crate::SlowRequest { cause: cause.clone(), ..request });
+        cause
+    }
+
     /// What the peer knows of `role`.
     pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
         self.state.explain_role(role)
@@ -362,6 +376,7 @@ impl PeerState {
             }
             Topic::Directive(_) => unreachable!("it is carried out before it is reported"),
             Topic::Stamp => serde_json::to_vec(&self.membership.stamp(cx.now)),
+            Topic::Slow => serde_json::to_vec(&self.slow.list(cx.now)),
             Topic::Mishaps => {
                 let Some(store) = self.data_plane.as_ref().map(|it| &it.store) else {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);

@@ -20,6 +20,7 @@ mod tuning;
 
 pub use client::{Client, ClientConfig, ClientInput};
 pub use gathering::Consignment;
+pub use op::SLOW;
 pub use router::{Counters, Router};
 pub use selvedge_load::delay::Pressure;
 pub use tuning::Tuning;

@@ -290,6 +290,8 @@ pub enum Topic {
     Directive(alloc::boxed::Box<crate::directive::Directive>),
     /// A page of a role's recent turns and state. It is not JSON, and only an admin may ask.
     History(alloc::boxed::Box<HistoryCursor>),
+    /// Its gateway's slowest requests of the last minutes.
+    Slow,
 }
 
 /// How far a reader of a role's history has come.

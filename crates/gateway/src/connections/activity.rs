@@ -125,6 +125,8 @@ pub struct Connection {
     pub(super) activity: Mutex<Activity>,
     pub(super) closed: Notify,
     pub seat: Seat,
+    /// How long its request has waited for its own body.
+    pub upload_micros: std::sync::atomic::AtomicU64,
 }
 
 /// Keeps a connection from counting as idle. A reply's body holds it.
@@ -156,7 +158,13 @@ impl Connection {
             has_unread_body: false,
             held: Held::default(),
         });
-        Connection { number, activity, closed: Notify::new(), seat: Seat::default() }
+        Connection {
+            number,
+            activity,
+            closed: Notify::new(),
+            seat: Seat::default(),
+            upload_micros: 0.into(),
+        }
     }
 
     /// Dates a request whose head has just been parsed, before any more is read.

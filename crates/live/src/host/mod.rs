@@ -243,6 +243,18 @@ impl Host {
         self.links.traffic()
     }
 
+    /// See [`Peer::note_slow`]. The request `began` then.
+    pub fn note_slow(
+        &mut self,
+        patron: selvedge_types::op_id::Patron,
+        began: Instant,
+        request: selvedge_peer::SlowRequest,
+    ) -> Option<String> {
+        // The core dates an operation by the start of its round, which may be before the request's.
+        let took = began.elapsed() + selvedge_peer::SLOW / 5;
+        self.peer.note_slow(self.clock.now(), patron, took, request)
+    }
+
     /// See [`Links::take_enquiries`].
     pub fn take_enquiries(&mut self, knocks: tokio::sync::mpsc::Sender<crate::Knock>) {
         self.links.take_enquiries(knocks);

@@ -33,6 +33,7 @@ mod rotate;
 mod run;
 mod scenario_file;
 mod sim;
+mod slow;
 mod space;
 mod status;
 mod sweep;
@@ -102,6 +103,7 @@ commands! {
     Space => space,
     Call => call,
     Status => status,
+    Slow => slow,
     Peers => peers,
     Roles => roles,
     Role => role,

@@ -85,6 +85,7 @@ pub(crate) struct Contacts {
     /// A view that was the newest at some moment since it began.
     pub current: Option<ViewVersion>,
     pub precedence: Precedence,
+    pub began: Time,
     /// Its gatherers, and the owner and epoch for which they were chosen.
     consigned: Option<((PeerId, ViewVersion), crate::gathering::Pair)>,
     /// When its body began to wait for a window. Time that it spent at a cache is no backlog.
@@ -122,6 +123,7 @@ impl Contacts {
     pub fn new(id: u64, now: Time) -> Contacts {
         Contacts {
             precedence: Precedence::new(id),
+            began: now,
             moved: now,
             had_turn: now,
             ..Contacts::default()
@@ -186,6 +188,10 @@ impl Contacts {
     /// The peers that were asked, and have not done their part.
     pub fn unanswered(&self) -> impl Iterator<Item = PeerId> {
         self.list.iter().filter(|it| !matches!(it.heard, Heard::Acked { .. })).map(|it| it.peer)
+    }
+
+    pub fn asked(&self) -> impl Iterator<Item = PeerId> {
+        self.list.iter().map(|it| it.peer)
     }
 
     pub fn forget_busy(&mut self) {
