@@ -97,6 +97,12 @@ impl Server {
         });
     }
 
+    /// Counts the requests that have been under way for over `span`, with their replies.
+    pub fn long_requests(&self, span: Duration) -> Arc<dyn Fn() -> usize + Send + Sync> {
+        let connections = self.connections.clone();
+        Arc::new(move || connections.busy_for(span))
+    }
+
     /// Serves new connections with this certificate, unless it is bad or not valid now. Open ones go on.
     pub fn renew(&self, certificate: &Path, key: &Path) -> Result<()> {
         let (tls, dates) = certificate::read(certificate, key)?;
@@ -219,8 +225,8 @@ impl Acceptor {
     ) {
         let (gateway, is_s3) = (&*self.gateway, self.is_s3);
         let service = service_fn(|request: Request<_>| {
-            on.note_head();
             let began = std::time::Instant::now();
+            on.note_head(began);
             let patron = gateway.patron(from, request.headers());
             gateway.connections.assign(on, patron);
             let program = crate::patron::program(patron, request.headers());

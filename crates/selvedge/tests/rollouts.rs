@@ -237,10 +237,14 @@ impl Mesh {
         })
     }
 
+    fn head(&self, request: &str) -> String {
+        let token = ClientCredentials::load(self.path("fabric/write.toml")).unwrap().token;
+        format!("{request} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n")
+    }
+
     /// One request on a connection of its own, which is not tried again. Gives the reply's body.
     fn http(&self, host: usize, request: &str) -> Result<Value, String> {
-        let token = ClientCredentials::load(self.path("fabric/write.toml")).unwrap().token;
-        let head = format!("{request} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let head = self.head(request) + "\r\n";
         let (mut reply, stream) = (String::new(), TcpStream::connect(self.addresses[host][1]));
         stream
             .and_then(|mut it| {
@@ -456,7 +460,16 @@ fn a_new_release_is_taken_at_once_and_no_http_request_fails() {
     mesh.start(2, true);
     eventually("its return", || mesh.json("status")["health"]["condition"] == "healthy");
     mesh.under_http_load(|| {
+        let mut upload = TcpStream::connect(mesh.addresses[1][1]).unwrap();
+        let head = mesh.head("POST /v1/chunks");
+        write!(upload, "{head}Content-Length: 2\r\n\r\na").unwrap();
+        std::thread::sleep(Duration::from_secs(2));
         mesh.json("rollout resume");
+        eventually("a wait for the upload", || {
+            mesh.json("rollout status")["waits_for"].to_string().contains("long HTTP requests")
+        });
+        write!(upload, "b").unwrap();
+        assert!(std::io::read_to_string(upload).unwrap().starts_with("HTTP/1.0 20"));
         mesh.await_finish(0, 3);
         assert_eq!(mesh.builds(), ["next"; 3]);
         // The hosts' own processes are of the release before.

@@ -35,7 +35,7 @@ A peer offers only a finished release. With a trial's, a host that asked the can
 
 The first test failed with resets, and only in the ordinary rollout. A process that exits with a message unread makes the other end's next read fail once, so `host` missed the listeners behind that error.
 
-**Not met:** a request that needs more than a second at that moment is cut off, such as a long download. Waiting for those has no end under load, and keeping the old gateway alive would freeze the format of every operation.
+**Not met:** a request that needs more than a second at that moment is cut off, such as a long download. The decision waits for a moment with none, but only for two minutes, since a busy fabric has no such moment. One that begins in the last 3 s is not seen. Keeping the old gateway alive would freeze the format of every operation.
 A client that sends on a connection that has been idle, without looking whether it was closed, fails as it would after the idle timeout.
 
 ## Native clients

@@ -162,6 +162,7 @@ impl Follower {
         (report.runs, report.build) = (current.serial, current.description.build.clone());
         report.is_crowded = looks().any(|it| it.is_crowded);
         report.shortage = looks().find_map(|it| it.shortage.clone());
+        report.long_requests = looks().map(|it| it.long_requests).sum();
         report.peers_up = looks().filter(|it| it.is_up).count();
         report.fabric_up = looks().map(|it| it.fabric_up).max().unwrap_or(0);
         looks().take(1).for_each(|it| report.site.clone_from(&it.site));

@@ -108,6 +108,9 @@ pub struct Report {
     pub peers_up: usize,
     /// How many of the fabric's are.
     pub fabric_up: usize,
+    /// How many HTTP requests a switch would cut off there.
+    #[serde(default)]
+    pub long_requests: usize,
     /// Whether it has done its work as the [resumer](crate::Trial::resumer).
     pub has_resumed: bool,
     /// The runs on its peers since they took this release, or since a trial of it was resumed.

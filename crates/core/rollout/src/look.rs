@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// A peer's state. A host of any earlier release must be able to read it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Look {
     /// Tells its counts from those of an earlier process.
     pub process: u64,
@@ -23,6 +24,8 @@ pub struct Look {
     pub is_crowded: bool,
     /// Why the fabric can't spare a peer, if it can't.
     pub shortage: Option<String>,
+    /// How many of its gateway's requests are too long for a switch to wait for.
+    pub long_requests: usize,
     /// Its process's runs.
     pub methods: Vec<Runs>,
     /// The methods that have lately run away on this peer and build, by the ids of their reports.
@@ -30,7 +33,7 @@ pub struct Look {
 }
 
 impl Look {
-    /// The causes of its own runaways end with `here`.
+    /// The causes of its own runaways end with `here`. It knows nothing of the gateway.
     pub fn at(peer: &Peer, now: Now, process: u64, here: &str) -> Look {
         let (status, health) = (peer.status(now), peer.health(now));
         let me = peer.view().and_then(|view| Some((view, view.find(&status.id)?)));
@@ -52,6 +55,7 @@ impl Look {
             fabric_up: status.peers_up,
             is_ready: status.ready,
             is_crowded,
+            long_requests: 0,
             shortage: (!is_whole).then_some(health.text),
             methods: status.methods.iter().map(Runs::from).collect(),
             runaways: runaways.collect(),

@@ -37,6 +37,8 @@ pub struct Trial {
     pub phase: Phase,
     /// When the whole canary had taken it.
     pub soaks_since_ms: Option<u64>,
+    /// Since when only long requests have kept a switch waiting.
+    pub lingers_since_ms: Option<u64>,
     /// What it may have migrated, once two holders of a role could have had it.
     pub has_migrated: Option<String>,
     /// The builds that hosts have reported for it.

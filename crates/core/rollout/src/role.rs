@@ -153,6 +153,7 @@ impl Rollout {
     pub fn resume(&mut self, cx: &mut Context, may_migrate: bool) -> Result {
         self.order(cx)?;
         let trial = self.open_trial()?;
+        trial.lingers_since_ms = None;
         (trial.phase, trial.may_migrate) = (Phase::Rolling, trial.may_migrate || may_migrate);
         Ok(())
     }

@@ -10,6 +10,8 @@ use selvedge_types::Duration;
 
 /// From the decision to the switch. Each host reports twice or more in that time.
 const NOTICE_MS: u64 = 3_000;
+/// A busy fabric always has some long request, so it waits no longer for a moment without one.
+const LINGER_MS: u64 = 120_000;
 
 impl Host {
     /// Whether it has fetched the program of this `attempt`, and found it to be of a later release.
@@ -33,6 +35,12 @@ impl Plan {
                     "{others} peers that are up to follow the rollout, or to stop"
                 ));
             }
+        }
+        let long: usize = present.iter().map(|it| it.report.long_requests).sum();
+        if let Some(trial) = self.trial.as_mut().filter(|_| long > 0)
+            && now_ms.abs_diff(*trial.lingers_since_ms.get_or_insert(now_ms)) < LINGER_MS
+        {
+            return Err(format!("{long} long HTTP requests to end, for two minutes at most"));
         }
         self.finished = self.trial.take().map(|it| it.release);
         self.switch_ms = Some(now_ms + NOTICE_MS);

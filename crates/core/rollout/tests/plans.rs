@@ -35,6 +35,7 @@ struct Host {
     has_full_disk: bool,
     ignores_rollouts: bool,
     has_resumed: bool,
+    long_requests: usize,
 }
 
 impl Host {
@@ -136,6 +137,7 @@ impl World {
         let look = Look {
             site: format!("s{}", at % SITES),
             is_up: true,
+            long_requests: host.long_requests,
             fabric_up,
             is_ready: true,
             shortage: (fabric_up < 2 * SITES).then(|| "a host is down".into()),
@@ -283,6 +285,16 @@ fn all_hosts_switch_at_one_moment_and_none_before_every_peer_can() {
     assert!(world.hosts.iter().all(|it| it.runs == 1));
     world.call(Rollout::of_fabric().finish()).unwrap();
     assert!(world.call(Rollout::of_fabric().undo()).is_err());
+}
+
+#[test]
+fn a_switch_waits_for_a_long_request_but_not_for_ever() {
+    let mut world = World::before_a_switch(1);
+    world.hosts[4].long_requests = 1;
+    for (steps, sites) in [(230, 0), (30, SITES)] {
+        (0..steps).for_each(|_| world.step());
+        assert_eq!(world.sites_on_trial().len(), sites);
+    }
 }
 
 #[test]

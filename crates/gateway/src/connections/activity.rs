@@ -49,6 +49,8 @@ pub struct Activity {
     /// The last bytes that were read from the socket came no earlier.
     pub read_since: Instant,
     pub arrival: Arrival,
+    /// When its last request's head was parsed.
+    pub asked: Instant,
     /// Until when its reader may rest.
     rests_until: Instant,
     /// Whether its last write found the socket full.
@@ -151,6 +153,7 @@ impl Connection {
             presence: Presence::since(now),
             read_since: now,
             arrival: Arrival::since(now),
+            asked: now,
             rests_until: now,
             is_blocked: false,
             is_capped: false,
@@ -168,8 +171,10 @@ impl Connection {
     }
 
     /// Dates a request whose head has just been parsed, before any more is read.
-    pub fn note_head(&self) {
-        lock(&self.activity).arrival.of_request();
+    pub fn note_head(&self, now: Instant) {
+        let mut activity = lock(&self.activity);
+        activity.arrival.of_request();
+        activity.asked = now;
     }
 
     /// Notes that a request is being answered, for as long as `answer` takes.

@@ -118,6 +118,16 @@ impl Connections {
         activities.any(|it| it.is_transfer && !it.is_idle())
     }
 
+    pub fn busy_for(&self, span: std::time::Duration) -> usize {
+        let ledger = lock(&self.ledger);
+        let activities = ledger.connections.values().map(|it| lock(&it.activity));
+        activities
+            .filter(|it| {
+                !it.is_idle() && it.stage != activity::Stage::Unused && it.asked.elapsed() > span
+            })
+            .count()
+    }
+
     pub fn is_full(&self) -> bool {
         lock(&self.ledger).connections.len() >= self.budgets.connections
     }

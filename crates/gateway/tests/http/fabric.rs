@@ -33,7 +33,9 @@ pub fn any_port() -> SocketAddr {
 impl Fabric {
     pub async fn start() -> Fabric {
         let (authority, dir) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
-        let registry = Registry::stock().with_role::<selvedge_dataset::Catalog>();
+        let registry = Registry::stock()
+            .with_role::<selvedge_dataset::Catalog>()
+            .with_role::<selvedge_rollout::Rollout>();
         let (mut ports, mut members) = (Vec::new(), Vec::new());
         for name in ["a", "b", "c"] {
             let port = TcpSocket::new_v4().unwrap();

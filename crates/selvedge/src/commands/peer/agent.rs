@@ -8,6 +8,7 @@ use super::news::News;
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use selvedge_client::{Control, Selection};
+use selvedge_gateway::Server;
 use selvedge_live::{Host, PeerHandle};
 use selvedge_role::{Call, listing};
 use selvedge_rollout::{Look, Plan, Program, Report, Rollout, Signed};
@@ -23,6 +24,8 @@ use tokio::net::{UnixListener, UnixStream};
 
 /// So many parts of a program are under way, which leaves the line to users.
 const WINDOW: usize = 4;
+/// A request that is older may well outlast the time that a switch gives it.
+const LONG_REQUEST: Duration = Duration::from_secs(1);
 /// A reader that takes longer over one part has gone.
 const LONGEST_WRITE: Duration = Duration::from_secs(300);
 
@@ -59,7 +62,8 @@ pub async fn ask<T: DeserializeOwned>(pid: u32, question: &Question) -> Result<T
 }
 
 /// Answers this process's parent from now on.
-pub fn serve(news: News) -> Result<()> {
+pub fn serve(news: News, gateway: &Server) -> Result<()> {
+    let long_requests = gateway.long_requests(LONG_REQUEST);
     let listener =
         UnixListener::bind(address(std::process::id())).context("can't listen for `host`")?;
     let (parent, process) = (std::os::unix::process::parent_id(), selvedge_live::random());
@@ -68,7 +72,7 @@ pub fn serve(news: News) -> Result<()> {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) if is_of(&stream, parent) => {
-                    tokio::spawn(converse(stream, news.clone(), process));
+                    tokio::spawn(converse(stream, news.clone(), process, long_requests()));
                 }
                 Ok(_) => {}
                 Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
@@ -78,7 +82,12 @@ pub fn serve(news: News) -> Result<()> {
     Ok(())
 }
 
-async fn converse(mut stream: UnixStream, news: News, process: u64) -> Result<()> {
+async fn converse(
+    mut stream: UnixStream,
+    news: News,
+    process: u64,
+    long_requests: usize,
+) -> Result<()> {
     fn encode(answer: Result<impl Serialize>) -> serde_json::Result<Vec<u8>> {
         serde_json::to_vec(&answer.map_err(|error| format!("{error:#}")))
     }
@@ -87,7 +96,11 @@ async fn converse(mut stream: UnixStream, news: News, process: u64) -> Result<()
     let answer = match serde_json::from_slice(&question)? {
         Question::Look(release) => {
             news.release.send_replace(release);
-            encode(peer.visit(move |it| look(it, process)).await.context("it has stopped"))
+            encode(
+                peer.visit(move |it| Look { long_requests, ..look(it, process) })
+                    .await
+                    .context("it has stopped"),
+            )
         }
         Question::Report(it) => encode(report(peer, *it).await),
         Question::Fetch(program, path, source) => {

@@ -291,7 +291,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     drop(inherited);
     if args.agent {
         let (name, release) = (credentials.name.clone(), Default::default());
-        agent::serve(news::News { peer: handle.clone(), name, seeds, release })?;
+        agent::serve(news::News { peer: handle.clone(), name, seeds, release }, &server)?;
     }
     tracing::info!(%site, %advertise, %http, "started");
 
