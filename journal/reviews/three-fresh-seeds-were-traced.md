@@ -4,7 +4,7 @@ They are from [the check of c54aca23](promises-checked-again-on-c54aca23.md#fres
 
 ## 9613701: a slot moved into two sites
 
-Not mended. A peer left while the only other one of its site had a full disk for 1.6 s. That one had reported a sound disk with no room for another slot. A drain waits for such a peer for `disk_grace`, which is 15 s by default and may be drawn as 200 ms. The slot moved 230 ms after that report, to a site that had a copy.
+[Mended since](../bugs/views/a-drain-gave-up-a-site-too-soon.md). A peer left while the only other one of its site had a full disk for 1.6 s. That one had reported a sound disk with no room for another slot. A drain waits for such a peer for `disk_grace`, which is 15 s by default and may be drawn as 200 ms. The slot moved 230 ms after that report, to a site that had a copy.
 The checker takes a peer to have room until it has a ration or is out, and this one went out 350 ms later. So the two differ only under a grace that short: the shrunk scenario passes with the default tuning.
 A first guess was that the drain overlooks a peer that can't write at all. Counting such peers too changed nothing on eight seeds, and was taken out.
 

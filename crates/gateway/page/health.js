@@ -52,7 +52,7 @@ export function showHealth(health, status, fabric) {
   const whole = isKnown && health.condition !== "unknown" ? `${bound}${number(slots - short)} of ${number(slots)}` : "unknown";
   const hasDisks = isKnown && fullest;
   const { exposure, lost_chunks: lost, slots_with_more_lost: hasMoreLost } = health;
-  const atRisk = Math.max(exposure.site?.slots_lost ?? 0, exposure.host?.slots_lost ?? 0);
+  const atRisk = Math.max(exposure.region?.slots_lost ?? 0, exposure.site?.slots_lost ?? 0, exposure.host?.slots_lost ?? 0);
   update(
     $("#copies"),
     figure("Slots with three copies", whole, ["healthy", "blocked"].includes(health.condition) ? "" : "unsettled"),
@@ -67,7 +67,7 @@ export function showHealth(health, status, fabric) {
   const lists = [silent, health.troubles, health.drains];
   const lines = lists.flatMap((list) => list.slice(0, MOST_LINES));
   const more = lists.flat().length + health.unlisted + health.unlisted_effects + health.unlisted_roles - lines.length;
-  const others = [...health.blocked_roles, ...health.refused_effects, exposure.site, exposure.host].filter(Boolean).map(({ text }) => element("li", {}, text));
+  const others = [...health.blocked_roles, ...health.refused_effects, exposure.region, exposure.site, exposure.host].filter(Boolean).map(({ text }) => element("li", {}, text));
   update($("#troubles"), ...lines.map(line), ...others, more ? element("li", {}, `and ${number(more)} more`) : "");
   $("#troubles").parentElement.hidden = !lines.length && !others.length;
 }

@@ -1,7 +1,8 @@
 //! Where a scenario's peers are, what they are called, and how far apart their sites lie.
 
-use crate::{Scenario, stream};
+use crate::{FaultKind, Scenario, stream};
 use selvedge_types::net::SocketAddr;
+use selvedge_types::operation::SiteRegion;
 use selvedge_types::{Duration, FabricId, RoleId, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace};
 use smol_str::format_smolstr;
@@ -32,7 +33,19 @@ pub fn role_index(role: &RoleId) -> Option<u32> {
     role.as_str().strip_prefix("list/")?.parse().ok()
 }
 
+/// Site number `site` in region number `region`.
+pub(crate) fn site_region((site, region): (usize, usize)) -> SiteRegion {
+    SiteRegion { site: site_name(site), region: Some(format_smolstr!("region-{region}")) }
+}
+
 impl Scenario {
+    /// The regions that the fabric is founded with: all, unless a fault names them later.
+    pub fn founding_regions(&self) -> Vec<SiteRegion> {
+        let is_later = self.faults.iter().any(|it| it.kind == FaultKind::NameRegions);
+        let placed = |site| Some((site, self.fabric.region_of(site).filter(|_| !is_later)?));
+        (0..self.fabric.sites).filter_map(placed).map(site_region).collect()
+    }
+
     /// The fabric's founding, for peers that run `kinds` and each listen at their `address`.
     pub fn founding(
         &self,
@@ -85,7 +98,7 @@ impl Topology {
         let mut rng = stream(seed, "round trips", 0);
         let mut round_trips = vec![Duration::ZERO; sites * sites];
         let regions = scenario.network.as_ref().map_or(&[][..], |net| &net.region_rtt_ms);
-        let region = |site: usize| site * regions.len() / sites;
+        let region = |site| scenario.fabric.region_of(site).unwrap_or(site * regions.len() / sites);
         for a in 0..sites {
             for b in 0..a {
                 let round_trip = match regions.get(region(a)) {

@@ -54,6 +54,8 @@ pub struct Identity {
     pub name: SmolStr,
     /// The peers that may fail together with it.
     pub site: SmolStr,
+    /// The region that its site gets, unless something has been said of that site's.
+    pub region: Option<SmolStr>,
     /// Where others reach it.
     pub address: SocketAddr,
     /// The `HOST:PORT` that it advertises, if its machine has that address and no other does: the DNS

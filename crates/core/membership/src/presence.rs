@@ -193,6 +193,12 @@ impl Presence {
                     member_request: MemberRequest::Stalled(self.is_stalled),
                 })
             }
+            (Some((peer, _)), Ending::No) => {
+                let region = self.identity.region.clone();
+                let region = region.filter(|name| view.takes_region_from(peer, name))?;
+                let member_request = MemberRequest::Region(region);
+                Some(ChangeRequest::Member { peer, incarnation, member_request })
+            }
             (Some((peer, _)), Ending::Asked(_)) => {
                 let member_request = MemberRequest::Stop { token: Hash::of(&self.token) };
                 Some(ChangeRequest::Member { peer, incarnation, member_request })

@@ -15,6 +15,7 @@ fn answer_to(message: &impl Message, unsent: usize) -> Response {
         name: "peer".into(),
         site: "site".into(),
         address: ([127, 0, 0, 1], 7000).into(),
+        region: None,
         anchor: None,
         weight: 1,
         kinds: Vec::new(),

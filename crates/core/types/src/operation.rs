@@ -139,6 +139,17 @@ pub enum Order {
         /// How it is known that the host has no only copy. A caller gives the default.
         assurance: Assurance,
     },
+    /// Put these sites in these regions. Other sites stay where they are.
+    NameRegions(Vec<SiteRegion>),
+}
+
+/// A site, and the region that it is in.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SiteRegion {
+    /// The site's name.
+    pub site: SmolStr,
+    /// The region's name. A site without one counts as a region of its own.
+    pub region: Option<SmolStr>,
 }
 
 /// What an [`Order::Revoke`] rests on.

@@ -14,6 +14,7 @@ fn roster(peers: u32) -> Vec<Candidate> {
     let site = |id: u32| SiteId(if id < 4000 && id % 40 < 3 { 0 } else { 1 + id % 59 } as u16);
     (0..peers)
         .map(|id| Candidate {
+            region: None,
             peer: PeerId(id),
             site: site(id),
             host: PeerId(id),

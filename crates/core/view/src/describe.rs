@@ -11,6 +11,7 @@ use serde::Serialize;
 pub struct Description {
     pub id: SmolStr,
     pub site: SmolStr,
+    pub region: Option<SmolStr>,
     pub address: SocketAddr,
     pub weight: u16,
     pub kinds: Arc<[SmolStr]>,
@@ -51,6 +52,7 @@ impl View {
         Some(Description {
             id: member.name.clone(),
             site: self.site_name(member.site).into(),
+            region: self.region_name(member.site).map(Into::into),
             address: member.address,
             weight: member.weight,
             kinds: member.kinds.clone(),

@@ -109,6 +109,8 @@ pub enum Edit {
     ColdStart(u32),
     /// The listed incarnation's word on where its folder ended, which it [owed](crate::Member::owes_reach).
     Reach { peer: PeerId, incarnation: Incarnation, reach: crate::Reach },
+    /// The member's credentials name this region, and nothing has been said of its site's.
+    Region { peer: PeerId, region: SmolStr },
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -190,6 +192,8 @@ pub enum MemberRequest {
     Reach(crate::Reach),
     /// One view may begin so many moves for me. I say so for as long as this one lasts.
     Pace { slot: SlotId, placed: ViewVersion, moves: u32 },
+    /// My credentials name this region for my site.
+    Region(SmolStr),
 }
 
 /// Why a change makes no view.

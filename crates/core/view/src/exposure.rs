@@ -1,14 +1,14 @@
-//! What the loss of one site or one host would cost, and how much space keeping copies apart leaves unused.
+//! What the loss of one region, site or host would cost, and how much space keeping copies apart leaves unused.
 
 use crate::shares::Shares;
 use crate::{Candidate, Condition, Member, View};
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
 use core::cell::LazyCell;
 use selvedge_types::{PeerId, SmolStr};
 use serde::{Deserialize, Serialize};
 
-/// A site or a host that some slots can't serve without.
+/// A region, a site or a host that some slots can't serve without.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Risk {
     /// Its name.
@@ -21,14 +21,16 @@ pub struct Risk {
     pub text: String,
 }
 
-/// The worst that the loss of one site, or of one host, would do.
+/// The worst that the loss of one region, site or host would do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
+    /// `None` if every slot would serve without any one named region.
+    pub region: Option<Risk>,
     /// `None` if every slot would serve without any one site.
     pub site: Option<Risk>,
     /// `None` if every slot would serve without any one host.
     pub host: Option<Risk>,
-    /// The slots that one site or host has to itself, although a peer elsewhere has room.
+    /// The slots that one region, site or host has to itself, although a peer elsewhere has room.
     pub slots_avoidable: u32,
 }
 
@@ -48,23 +50,34 @@ impl Exposure {
         let site = |peer| member(peer).site;
         let host = |peer| view.host_of(peer);
         let (sites, hosts) = (costs(view, site), costs(view, host));
-        let slots_avoidable = avoidable(view, &sites, site).max(avoidable(view, &hosts, host));
+        let region = |peer| view.region_name(site(peer));
+        let mut regions =
+            if view.regions().is_empty() { Costs::new() } else { costs(view, region) };
+        regions.remove(&None);
+        let slots_avoidable = avoidable(view, &sites, site)
+            .max(avoidable(view, &hosts, host))
+            .max(avoidable(view, &regions, region));
         let host_name = |first| {
             let has_others = view.members().any(|(peer, _)| peer != first && host(peer) == first);
             let is_scenario = !has_others && member(first).host() == "peer";
             if is_scenario { &*member(first).name } else { member(first).host() }
         };
         Exposure {
+            region: worst(view, "region", regions, Option::unwrap_or_default),
             site: worst(view, "site", sites, |site| view.site_name(site)),
             host: worst(view, "host", hosts, host_name),
             slots_avoidable,
         }
     }
 
-    /// The graver of the two.
+    /// All that there are.
+    pub fn risks(&self) -> impl Iterator<Item = &Risk> {
+        self.region.iter().chain(&self.site).chain(&self.host)
+    }
+
+    /// The gravest of those.
     pub fn worst(&self) -> Option<&Risk> {
-        let risks = self.site.iter().chain(&self.host);
-        risks.max_by_key(|risk| (risk.slots_lost, risk.slots_stopped))
+        self.risks().max_by_key(|risk| (risk.slots_lost, risk.slots_stopped))
     }
 }
 
@@ -141,7 +154,7 @@ fn worst<'a, Domain: Copy + Ord>(
 }
 
 impl View {
-    /// How much of the space of the peers that take slots is in sites or hosts too large for the
+    /// How much of the space of the peers that take slots is in regions, sites or hosts too large for the
     /// others to match. It looks at every member.
     pub fn unusable(&self) -> Unusable {
         let all = self.candidates(self.takers());
@@ -153,7 +166,16 @@ impl View {
             usable(sums.into_values().collect(), all.len().min(3))
         };
         let total: u128 = all.iter().map(space).sum();
-        let left = total - usable_by(|it| it.site.0.into()).min(usable_by(|it| it.host.0));
+        let by_region = usable_by(|it| it.region.map_or(it.site, |it| it.first).0.into());
+        let part = |is_large| {
+            all.iter().filter(move |it| it.region.is_some_and(|it| it.is_large == is_large))
+        };
+        // Beside a large region, a sole other has just one copy of each slot.
+        let is_pair = BTreeSet::from_iter(part(false).map(|it| it.region)).len() == 1;
+        let large: u128 = part(true).map(space).sum();
+        let by_region = if is_pair && large > 0 { by_region.min(large * 3 / 2) } else { by_region };
+        let left =
+            total - usable_by(|it| it.site.0.into()).min(usable_by(|it| it.host.0)).min(by_region);
         Unusable {
             percent: (left * 100).checked_div(total).unwrap_or(0) as u8,
             bytes: shares.are_by_size().then(|| left.try_into().unwrap_or(u64::MAX)),

@@ -1,7 +1,7 @@
 //! What each peer's share is, from the sizes and weights in a view, in integers only.
 
-use crate::Candidate;
-use alloc::vec::Vec;
+use crate::{Candidate, Region};
+use alloc::{collections::BTreeMap, vec, vec::Vec};
 
 /// A larger size gets the same share as this one.
 const LARGEST_SIZE: u64 = 1 << 48;
@@ -48,7 +48,40 @@ impl Shares {
     /// The most slots for each of `candidates`, if they may have this percentage of their shares.
     pub fn caps(self, candidates: &[Candidate], slots: u32, percent: u64) -> Vec<u64> {
         let caps = if self.are_by_size() { Shares::levelled } else { Shares::in_proportion };
-        caps(self, candidates, slots, percent)
+        let by_region = self.within_regions(candidates, slots, percent);
+        by_region.unwrap_or_else(|| caps(self, candidates, slots, percent))
+    }
+
+    /// What a region can't hold of its share falls to the others, whose peers share that out too.
+    /// `None` if the regions are too few to keep copies apart.
+    fn within_regions(
+        self,
+        candidates: &[Candidate],
+        slots: u32,
+        percent: u64,
+    ) -> Option<Vec<u64>> {
+        let mut regions = BTreeMap::<Region, Vec<usize>>::new();
+        for (index, candidate) in candidates.iter().enumerate() {
+            regions.entry(candidate.region?).or_default().push(index);
+        }
+        let each =
+            |peers: &[usize]| Vec::from_iter(peers.iter().map(|&it| self.of(&candidates[it])));
+        let total: u64 = candidates.iter().map(|it| self.of(it)).sum();
+        // A region has a place for one copy of each slot, or a large one for two if that is needed.
+        let places = |region: &Region| 1 + usize::from(region.is_large && regions.len() < 3);
+        let shares = regions.iter().flat_map(|(region, peers)| {
+            let share = (u128::from(each(peers).iter().sum::<u64>()) << 32) / u128::from(total);
+            core::iter::repeat_n((share as u64).max(1), places(region))
+        });
+        let shares = Some(Vec::from_iter(shares)).filter(|it| it.len() >= 3)?;
+        let mut parts = caps(&shares, slots, copies(candidates, slots)).into_iter();
+        let mut all = vec![0; candidates.len()];
+        for (region, peers) in &regions {
+            let part: u64 = parts.by_ref().take(places(region)).sum();
+            let own = caps(&each(peers), slots, part * percent / 100);
+            peers.iter().zip(own).for_each(|(&peer, cap)| all[peer] = cap);
+        }
+        Some(all)
     }
 
     /// What a large peer can't hold of its share falls to the others.

@@ -207,6 +207,7 @@ impl Authority {
         let old = self.terms_of(host);
         let terms = HostTerms {
             site: given.site.or(old.site),
+            region: given.region.or(old.region),
             max_size: given.max_size.or(old.max_size),
             expires: given.expires.or(old.expires),
         };

@@ -13,6 +13,8 @@ const DOMAIN: &str = ".terms.selvedge.invalid";
 pub struct Terms {
     /// Its site.
     pub site: Option<SmolStr>,
+    /// The region that it proposes for its site. This is no limit, so no certificate has it.
+    pub region: Option<SmolStr>,
     /// The most bytes that it may hold.
     pub max_size: Option<u64>,
     /// The last second, since 1970, in which it may join. A member's credentials never expire.
@@ -65,6 +67,8 @@ pub(super) fn unix_seconds() -> u64 {
 pub struct HostTerms {
     /// Its site.
     pub site: Option<SmolStr>,
+    /// The region that it proposes for its site.
+    pub region: Option<SmolStr>,
     /// The most bytes that its peers may hold together.
     pub max_size: Option<u64>,
     /// For how many seconds its credentials may lie unused.
@@ -76,6 +80,7 @@ impl HostTerms {
     pub fn for_each_of(&self, peers: u16) -> Terms {
         Terms {
             site: self.site.clone(),
+            region: self.region.clone(),
             max_size: self.max_size.map(|bytes| bytes / u64::from(peers.max(1))),
             join_by: self.expires.map(|seconds| unix_seconds() + u64::from(seconds)),
         }

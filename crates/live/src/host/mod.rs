@@ -163,13 +163,14 @@ pub fn start(settings: Settings) -> Result<Running> {
     tuning.data_plane.total_memory_bytes = settings.memory_bytes;
     tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
     tuning.router.cache_bytes = (settings.memory_bytes / 16).min(256 << 20);
-    let Credentials { may_act_alone, first_joiner, tokens, .. } = credentials;
+    let Credentials { may_act_alone, first_joiner, tokens, terms, .. } = credentials;
     let sole = SoleRights { may_act_alone, first_joiner };
     let config = Config {
         identity: Identity {
             fabric,
             name,
             site,
+            region: terms.region,
             address,
             anchor: settings.anchor,
             weight,

@@ -219,7 +219,8 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
         None => Ports::choose(peers, &mut Rng::new(authority.fabric().0))?,
     };
     let founding = scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer));
-    let view = View::found_with_sizes(founding, |peer| scenario.fabric.size_of(peer))?;
+    let view = View::found_with_sizes(founding, |peer| scenario.fabric.size_of(peer))?
+        .in_regions(&scenario.founding_regions())?;
     let view = view.founded_on(|_, founder| founder.on_disk(Incarnation(random())));
     let history = History::founded(random());
 

@@ -172,6 +172,7 @@ impl Stage {
                 disks::corrupt(&self.fleet.folder.data(peer), amount, &mut self.rng)?;
             }
             Action::DeclareLost(_)
+            | Action::NameRegions(_)
             | Action::Drain(_)
             | Action::Undrain(_)
             | Action::Remove(_)

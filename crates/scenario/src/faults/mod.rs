@@ -79,6 +79,8 @@ pub enum Action {
     Remove(usize),
     /// Gives the order to revoke the running peer.
     Revoke(usize),
+    /// Gives the order that puts each of these sites in its region.
+    NameRegions(Vec<(usize, usize)>),
     /// Notes that the peer's damaged disk has everything again. There is nothing to do.
     Repaired(usize),
     /// Notes that the peer's small disk has run short of room. There is nothing to do.
@@ -98,6 +100,9 @@ impl Action {
             Action::Drain(peer) => Order::Drain(peer_name(peer)),
             Action::Undrain(peer) => Order::Undrain(peer_name(peer)),
             Action::Remove(peer) => Order::Remove(peer_name(peer)),
+            Action::NameRegions(ref sites) => Order::NameRegions(
+                sites.iter().copied().map(crate::topology::site_region).collect(),
+            ),
             Action::Revoke(peer) => {
                 Order::Revoke { host: peer_name(peer), assurance: Default::default() }
             }

@@ -100,6 +100,12 @@ impl Scenario {
             let needed = largest + fabric.next_sites.iter().sum::<usize>() + fabric.sites - named;
             table.require(needed <= fabric.peers, key, "leaves some site without a peer")?;
         }
+        fabric
+            .regions
+            .iter()
+            .try_for_each(|&sites| table.within("regions", sites, 1..=fabric.sites))?;
+        let fits = fabric.regions.iter().sum::<usize>() <= fabric.sites;
+        table.require(fits, "regions", "has more sites than the fabric")?;
         let longest = fabric.wan_rtt.unwrap_or_default().high;
         table.within("wan_rtt", longest, Duration::ZERO..=Duration::from_secs(2))
     }
@@ -123,6 +129,10 @@ impl Scenario {
         table.require(is_alone, key, "can't be given with `fabric.wan_rtt`")?;
         let is_square = rows.iter().all(|row| row.len() == rows.len());
         table.require(is_square, key, "needs as many numbers in each row as it has rows")?;
+        let named = &self.fabric.regions;
+        let is_same = named.len() == rows.len() && named.iter().sum::<usize>() == self.fabric.sites;
+        let cause = "needs a row for each of `fabric.regions`, which must have every site";
+        table.require(rows.is_empty() || named.is_empty() || is_same, key, cause)?;
         for (a, b) in (0..rows.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {
             table.within(key, rows[a][b], 0..=2000)?;
             let cause = format!("has two round trips between regions {b} and {a}");
@@ -166,7 +176,15 @@ impl Scenario {
         table.require(kind == Partition || fault.from.is_none(), "from", only_cuts)?;
         let ends = !matches!(
             kind,
-            NewAddress | Join | Leave | Corrupt | LoseFiles | DeclareLost | Remove | Revoke
+            NewAddress
+                | Join
+                | Leave
+                | Corrupt
+                | LoseFiles
+                | DeclareLost
+                | Remove
+                | Revoke
+                | NameRegions
         );
         table.require(ends || fault.lasts.is_none(), "lasts", "is not for a fault with no end")?;
         let is_marked = fault.who == Who::Marked || fault.from == Some(Who::Marked);
@@ -175,6 +193,8 @@ impl Scenario {
             "on_mark",
             "is needed for \"marked\"",
         )?;
+        let has_regions = !self.fabric.regions.is_empty();
+        table.require(kind != NameRegions || has_regions, "kind", "needs `fabric.regions`")?;
         let counted = matches!(fault.who, Who::Peers(_));
         table.require(kind != Join || counted, "who", "must be \"peers:N\" for a join")?;
         let (fits, cause) = match (kind, fault.amount) {
@@ -202,6 +222,11 @@ impl Scenario {
     fn validate_who(&self, table: &Table, key: &str, who: Who, peers: usize) -> Checked {
         let sites = self.fabric.sites;
         let (number, range) = match who {
+            Who::Region(region) => {
+                let regions = self.fabric.regions.len();
+                table.require(regions > 0, key, "needs `fabric.regions`")?;
+                (region, 0..=regions - 1)
+            }
             Who::Site(site) => (site, 0..=sites - 1),
             Who::Sites(count) => (count, 1..=sites),
             Who::Peer(peer) => (peer, 0..=peers - 1),

@@ -71,6 +71,9 @@ pub struct Fabric {
     /// The peers at sites 1, 2 and so on, which then take no part in that.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub next_sites: Vec<usize>,
+    /// How many sites each region has, in order. Any that are left are in none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<usize>,
     /// Declares `list/0` up to `list/(roles - 1)`.
     pub roles: u32,
     /// Each pair of sites draws its round trip from this range.
@@ -86,6 +89,15 @@ pub struct Fabric {
 }
 
 impl Fabric {
+    /// The region of site number `site`, if it has one.
+    pub fn region_of(&self, site: usize) -> Option<usize> {
+        let mut end = 0;
+        self.regions.iter().position(|sites| {
+            end += sites;
+            site < end
+        })
+    }
+
     /// The size in bytes of peer number `peer`, if the peers have sizes.
     pub fn size_of(&self, peer: usize) -> Option<u64> {
         Some(self.sizes[peer.checked_rem(self.sizes.len())?].0)
@@ -276,6 +288,7 @@ pub enum FaultKind {
     Drain,
     Remove,
     Revoke,
+    NameRegions,
 }
 
 /// The `[expect]` table: the most that the report may show under each key.

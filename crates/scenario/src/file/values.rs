@@ -242,6 +242,8 @@ impl fmt::Display for Amount {
 /// Whom a fault strikes. It is resolved each time the fault fires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 pub enum Who {
+    /// This region.
+    Region(usize),
     /// This site.
     Site(usize),
     /// This many random sites.
@@ -269,6 +271,7 @@ impl FromStr for Who {
     fn from_str(text: &str) -> Result<Who, String> {
         let (what, which) = text.split_once(':').unwrap_or((text, ""));
         match (what, which, which.trim().parse(), percentage(which)) {
+            ("region", _, Ok(region), _) => Ok(Who::Region(region)),
             ("site", _, Ok(site), _) => Ok(Who::Site(site)),
             ("sites", _, Ok(count), _) => Ok(Who::Sites(count)),
             ("peer", _, Ok(peer), _) => Ok(Who::Peer(peer)),
@@ -280,7 +283,7 @@ impl FromStr for Who {
             ("marked", "", ..) => Ok(Who::Marked),
             ("proposer", "", ..) => Ok(Who::Proposer),
             _ => Err(format!(
-                "{text:?} names nobody: write site:N, sites:N, peer:N, peers:N, peers:N%, next:N, \
+                "{text:?} names nobody: write region:N, site:N, sites:N, peer:N, peers:N, peers:N%, next:N, \
                  owner:hottest, holders:N or proposer"
             )),
         }
@@ -290,6 +293,7 @@ impl FromStr for Who {
 impl fmt::Display for Who {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
+            Who::Region(region) => write!(f, "region:{region}"),
             Who::Site(site) => write!(f, "site:{site}"),
             Who::Sites(count) => write!(f, "sites:{count}"),
             Who::Peer(peer) => write!(f, "peer:{peer}"),

@@ -123,7 +123,14 @@ impl Report {
         rows.extend(self.waits.iter().map(|wait| ["Waits".into(), wait.clone()]));
         let holders = self.holders.iter().map(|Holder { peer, says }| {
             let state = format!("{} since view {}", peer.state, peer.since_view);
-            [peer.id.to_string(), peer.site.to_string(), state, copy(says), peer.notes.join("; ")]
+            let region = peer.region.as_ref().map_or(String::new(), |it| format!(" in {it}"));
+            [
+                peer.id.to_string(),
+                format!("{}{region}", peer.site),
+                state,
+                copy(says),
+                peer.notes.join("; "),
+            ]
         });
         let holders = output::table(&["HOLDER", "SITE", "STATE", "ITS COPY", "NOTES"], holders);
         format!("{}\n\n{holders}", output::table(&[], rows))

@@ -2,7 +2,7 @@
 
 use super::found::Papers;
 use super::issue::Bundle;
-use super::scenario_file;
+use super::{regions, scenario_file};
 use crate::Program;
 use crate::cli::{is_name, resolve_peer};
 use anyhow::{Context, Result, bail, ensure};
@@ -27,6 +27,9 @@ pub struct Args {
     /// A founding host, whose peers take ports from PORT up and each have SIZE. More hosts can join later.
     #[arg(long = "host", required = true, value_name = "NAME,SITE,HOST:PORT[,PEERS[,SIZE]]", value_parser = parse_host)]
     hosts: Vec<FoundingHost>,
+    /// Sites that one blackout may take together. A slot's copies go to different regions.
+    #[arg(long = "region", value_name = "REGION=SITE,...", value_parser = regions::parse)]
+    regions: Vec<regions::Sites>,
     /// Keeps KIND/0 to KIND/(COUNT - 1) always on. A bare count is for the kind `list`.
     #[arg(long, value_name = "[KIND=]COUNT", value_parser = parse_roles)]
     roles: Vec<(SmolStr, u32)>,
@@ -39,7 +42,7 @@ pub struct Args {
     grace: Option<Duration>,
     /// Plans this scenario's fabric, for `load` and `report`. Give the hosts site by site.
     /// Their peers are named peer-0, peer-1 and so on, and peer-N takes PORT + N.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["roles", "slots", "grace"], help_heading = "Testing")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["roles", "slots", "grace", "regions"], help_heading = "Testing")]
     scenario: Option<PathBuf>,
 }
 
@@ -137,6 +140,9 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         Some(scenario) => fit(founding, scenario, &kinds)?,
         None => founding,
     };
+    let regions = args.regions.into_iter().flat_map(|it| it.0);
+    let regions =
+        Vec::from_iter(regions.chain(scenario.iter().flat_map(Scenario::founding_regions)));
     let each = args.hosts.iter().flat_map(|host| vec![host.size; host.peers.into()]);
     let sizes: Vec<_> = each.map(|size| size.map(|it| it.0)).collect();
     ensure!(
@@ -146,8 +152,9 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         }),
         "the hosts' sizes are not the scenario's"
     );
-    let view =
-        View::found_with_sizes(founding, |peer| sizes[peer]).context("can't found the fabric")?;
+    let view = View::found_with_sizes(founding, |peer| sizes[peer])
+        .and_then(|view| view.in_regions(&regions))
+        .context("can't found the fabric")?;
 
     if let [(_, sole)] = &mut founders[..] {
         authority.let_act_alone(&sole.name);

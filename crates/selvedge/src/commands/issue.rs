@@ -31,6 +31,9 @@ pub struct Args {
     /// How long the credentials may lie unused, such as 7d. A peer that has joined keeps its own.
     #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
     expires: Option<u32>,
+    /// Puts the host's site in this region as it joins, if the site is new or was never given one.
+    #[arg(long, value_parser = super::regions::parse_name)]
+    region: Option<SmolStr>,
     /// Declares that the last of them is the fabric's only peer, and lets it act alone. Give it only
     /// if the fabric has no other peer, up or down.
     // Lets a fabric of one from an earlier release start. Off, since an old copy of a folder would
@@ -65,7 +68,7 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     // Everything is checked before anything is written.
     let (site, max_size, expires) = (args.site, args.max_size.map(|it| it.0), args.expires);
     ensure!(max_size <= Some(i64::MAX as u64), "--max-size is too large");
-    let given = HostTerms { site, max_size, expires };
+    let given = HostTerms { site, region: args.region, max_size, expires };
     let terms = authority.amend_terms(&args.host, given.clone()).for_each_of(args.peers);
     terms.max_size.map(check_size).transpose().context("--max-size is too small")?;
     let issue = |name: &String| authority.issue_on(name, terms.clone());

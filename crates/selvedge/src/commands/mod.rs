@@ -23,6 +23,7 @@ mod peers;
 mod pin;
 mod put;
 mod read_back;
+mod regions;
 mod replay;
 mod report;
 mod restore;
@@ -105,6 +106,7 @@ commands! {
     Status => status,
     Slow => slow,
     Peers => peers,
+    Regions => regions,
     Roles => roles,
     Role => role,
     Replay => replay,

@@ -32,7 +32,7 @@ async fn obstacle(session: &Session, peer: &str) -> Option<String> {
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Waits for a view that has the order. That stands already, so no error may say "refused".
-async fn catch_up<T>(confirm: impl AsyncFn() -> Result<T, Failure>) -> Result<T> {
+pub(super) async fn catch_up<T>(confirm: impl AsyncFn() -> Result<T, Failure>) -> Result<T> {
     loop {
         match confirm().await {
             Err(Failure::Refused { .. } | Failure::Unknown(_)) => tokio::time::sleep(PAUSE).await,

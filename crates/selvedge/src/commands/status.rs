@@ -65,6 +65,7 @@ struct Report {
     slots: Slots,
     exposure: Exposure,
     unusable: Unusable,
+    by_region: BTreeMap<SmolStr, super::regions::Summary>,
     by_site: BTreeMap<SmolStr, SiteSurvey>,
     /// `None` if no peer answers.
     health: Option<Verdict>,
@@ -159,6 +160,7 @@ async fn survey(session: &Session, all: bool) -> Report {
         slots,
         exposure: view.exposure().clone(),
         unusable: view.unusable(),
+        by_region: super::regions::Summary::all(&view),
         by_site: survey::by_site(
             &view,
             answers.iter().filter_map(|(peer, it)| Some((*peer, it.as_ref()?))),
@@ -271,6 +273,8 @@ impl Report {
             let (hidden, peers) = (self.peers_behind_nat, self.peers);
             rows.push(("NAT", format!("{hidden} of {peers} peers are reached through relays")));
         }
+        let regions = Vec::from_iter(self.by_region.iter().map(|(name, it)| it.text(name)));
+        list(&mut rows, "Region", regions.iter(), 0);
         if self.sites > 1 {
             let lines: Vec<_> =
                 self.by_site.iter().map(|(name, site)| sites::text(name, site)).collect();
@@ -282,8 +286,7 @@ impl Report {
         let unfinished = |peer| format!("not finished: {peer} still accepts the old tokens");
         let rotating = Vec::from_iter(self.peers_with_old_tokens.iter().map(unfinished));
         list(&mut rows, "Rotation", rotating.iter(), 0);
-        let risks = self.exposure.site.iter().chain(&self.exposure.host);
-        rows.extend(risks.map(|risk| ("Risk", risk.text.clone())));
+        rows.extend(self.exposure.risks().map(|risk| ("Risk", risk.text.clone())));
         rows.extend(unusable(self.unusable).map(|text| ("Unusable", text)));
         if let Some(health) = &self.health {
             rows.extend(space(health).map(|text| ("Disks", text)));

@@ -420,3 +420,45 @@ fn a_volunteer_keeps_to_its_credentials_until_its_host_is_revoked() {
     });
     assert_eq!(ask(&format!("get {}", hash.trim())), "kept");
 }
+
+#[test]
+fn regions_are_named_by_the_plan_by_credentials_and_by_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, names) = (folder.path(), ["a", "b", "c", "d", "e"]);
+    let addresses = [71, 72, 73, 74, 75].map(free_address);
+    let start = |n: usize| {
+        let place = format!("--site {} --advertise {} --http 127.0.0.1:0", names[n], addresses[n]);
+        let line = format!("host --dir f/hosts/{} {place} --seed {}", names[n], addresses[0]);
+        Host(selvedge(dir, &format!("{line} -- --log warn")).spawn().unwrap())
+    };
+    let admin = |line: &str| {
+        selvedge(dir, &format!("{line} --client f/admin.toml --seed {}", addresses[0]))
+    };
+    let ask = |line: &str| {
+        String::from_utf8(admin(line).stdout(Stdio::piped()).output().unwrap().stdout).unwrap()
+    };
+    let founders = [0, 1, 2, 3].map(|n| format!("--host {0},{0},{1}", names[n], addresses[n]));
+    let init = format!("init --dir f --slots 32 --roles 8 {}", founders.join(" "));
+    assert_refused(&mut selvedge(dir, &format!("{init} --region north=a,z")), "no site named");
+    assert_refused(&mut selvedge(dir, &format!("{init} --region n=a --region s=a")), "only one");
+    succeed(dir, &format!("{init} --region north=a,b --region south=c"));
+    let _founders = [0, 1, 2, 3].map(start);
+    succeed(dir, "found --dir f");
+    eventually("the founders", || ask("status").contains("healthy"));
+    assert!(ask("status").contains("north: 2 of 2 peers up, in 2 sites"));
+    let copies_in = |region: &str| {
+        let copies = |role| ask(&format!("explain list/{role}")).matches(region).count();
+        Vec::from_iter((0..8).map(copies))
+    };
+    assert_eq!(copies_in(" in north"), [1; 8]);
+
+    succeed(dir, "issue --dir f --host e --region South");
+    let _joiner = start(4);
+    eventually("the joiner's region", || ask("regions").contains("c, e"));
+
+    assert_refused(&mut admin("regions west=z"), "no site named");
+    let listed = ask("regions west=d,e --none a");
+    assert!(listed.contains("d, e") && listed.contains("(none)"), "{listed}");
+    eventually("the moves", || copies_in(" in west").iter().all(|&copies| copies <= 1));
+    eventually("the repair", || ask("status").contains("healthy"));
+}

@@ -107,6 +107,9 @@ impl Runner<'_> {
                 self.checkers.chunks.damaged.retain(|&node| node != peer as NodeId);
             }
             Action::Cramped(_) => {}
+            Action::NameRegions(_) => {
+                action.order().into_iter().for_each(|order| self.order(NodeId::MAX, &order));
+            }
             Action::DeclareLost(peer)
             | Action::Drain(peer)
             | Action::Undrain(peer)

@@ -26,7 +26,8 @@ const FAULT_CHANGES: [Change<Fault>; 6] = [
     },
 ];
 
-const SCENARIO_CHANGES: [Change<Scenario>; 13] = [
+const SCENARIO_CHANGES: [Change<Scenario>; 14] = [
+    |scenario| scenario.fabric.regions.clear(),
     |scenario| scenario.network = None,
     |scenario| scenario.network.iter_mut().for_each(|network| network.sites.clear()),
     |scenario| resize(scenario, scenario.fabric.peers / 2),

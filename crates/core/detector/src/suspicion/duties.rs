@@ -1,5 +1,6 @@
 //! Who watches whom. Each peer works out only its own part, without a pass over the roster.
 
+use super::abroad;
 use crate::context::{DetectorCx, delegates, golden_stride, group};
 use alloc::vec::Vec;
 use selvedge_types::{PeerId, Rng, SiteId};
@@ -63,10 +64,21 @@ fn sites(dcx: &DetectorCx) -> Vec<(SiteId, Vec<PeerId>)> {
 
     let count = view.site_count();
     let after_home = (1..count).map(|step| SiteId(((usize::from(home.0) + step) % count) as u16));
-    let next: Vec<SiteId> =
-        after_home.filter(|&site| up(site).next().is_some()).take(SITE_MONITORS).collect();
+    let is_awake = |site| up(site).next().is_some();
+    // Each site that this one watches, with a number that says which member does.
+    let turns: Vec<(usize, SiteId)> = match abroad::sites(view, home, SITE_MONITORS, is_awake) {
+        Some(sites) => {
+            let each =
+                |(site, watchers)| core::iter::repeat_n(site, SITE_MONITORS.div_ceil(watchers));
+            sites.into_iter().flat_map(each).enumerate().collect()
+        }
+        None => {
+            let next = Vec::from_iter(after_home.filter(|&it| is_awake(it)).take(SITE_MONITORS));
+            next.into_iter().cycle().take(SITE_MONITORS).enumerate().collect()
+        }
+    };
     let mut duties: Vec<(SiteId, Vec<PeerId>)> = Vec::new();
-    for (shift, &site) in next.iter().cycle().take(SITE_MONITORS).enumerate() {
+    for (shift, site) in turns {
         if shift % monitors.len() != place || duties.iter().any(|(watched, _)| *watched == site) {
             continue;
         }

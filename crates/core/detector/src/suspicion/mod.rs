@@ -10,6 +10,7 @@
 //! Silence counts only while the reporter can prove that it reaches a majority. That tells "they
 //! are gone" from "I am cut off, deaf or overloaded".
 
+mod abroad;
 mod aggregator;
 mod beacon;
 mod convictions;

@@ -3,8 +3,10 @@
 //!
 //! One monitor is in the target's site, where probes are cheap and quick and meet no NAT. If the
 //! two could die together unnoticed, there is also one at another site. The helpers are the
-//! monitor's own monitor and two of its neighbours, so it reaches them at once.
+//! monitor's own monitor and two of its neighbours, so it reaches them at once. For a target in a
+//! named region, the far monitor and its helpers are all [outside that](abroad).
 
+use super::abroad;
 use super::duties::neighbours;
 use crate::context::{DetectorCx, golden_stride};
 use alloc::{collections::BTreeMap, vec::Vec};
@@ -54,13 +56,20 @@ pub(super) fn monitors(dcx: &DetectorCx, target: PeerId) -> impl Iterator<Item =
     let view = &*dcx.view;
     let near = mate(view, target, Way::Back);
     let far = near.is_none_or(|mate| may_die_unnoticed(dcx, target, mate)).then(|| {
-        neighbours(view, target).into_iter().find(|&it| site(view, it) != site(view, target))
+        let is_elsewhere = |&it: &PeerId| site(view, it) != site(view, target);
+        let abroad = abroad::watchers(view, target).next();
+        abroad.or_else(|| neighbours(view, target).into_iter().find(is_elsewhere))
     });
     near.into_iter().chain(far.flatten())
 }
 
 pub(super) fn helpers(view: &View, target: PeerId, monitor: PeerId) -> Vec<PeerId> {
     let near = mate(view, monitor, Way::Back).filter(|&mate| mate != target);
+    let mut abroad = abroad::watchers(view, target);
+    if abroad.next() == Some(monitor) {
+        let far = abroad.take(DISTANT_HELPERS).filter(|&it| Some(it) != near);
+        return far.chain(near).collect();
+    }
     let mut far = neighbours(view, monitor);
     far.retain(|&it| it != target && Some(it) != near);
     // The target's mates come last, since they may have died with it.
@@ -87,7 +96,8 @@ pub(super) fn bystanders(view: &View, target: PeerId, monitor: PeerId) -> Vec<Pe
 
 /// Those whose monitor `peer` may be, and the monitors whose helper it may be.
 fn circle(view: &View, peer: PeerId) -> impl Iterator<Item = PeerId> + use<> {
-    neighbours(view, peer).into_iter().chain(mate(view, peer, Way::Forward))
+    let abroad = abroad::ahead(view, peer, 1 + DISTANT_HELPERS);
+    neighbours(view, peer).into_iter().chain(mate(view, peer, Way::Forward)).chain(abroad)
 }
 
 /// This peer's targets. With under three peers up there is no helper, and so no target.

@@ -32,7 +32,10 @@ impl Verdicts {
             let made = self.with_pins_of(view);
             return *self = Verdicts { roster, losses, pins, room, made };
         };
-        if !changed.is_empty() || before.declared() != view.declared() {
+        if !changed.is_empty()
+            || before.declared() != view.declared()
+            || !before.has_regions_of(view)
+        {
             self.roster = version;
         }
         let is_lost = |view: &View, peer| view.member(peer).is_some_and(|it| it.lost);
@@ -63,6 +66,7 @@ impl Verdicts {
             | Order::Undrain(_)
             | Order::Remove(_)
             | Order::Revoke { .. }
+            | Order::NameRegions(_)
             | Order::DeclareRoles { .. } => seen < self.roster,
             // It carries its own date.
             Order::AcceptLoss { .. } => false,

@@ -105,6 +105,7 @@ impl World {
             name: format!("p{at}").into(),
             site: format!("s{site}").into(),
             address: address(at),
+            region: None,
             anchor: None,
             weight: 1,
             kinds: vec![],

@@ -89,6 +89,7 @@ fn identity(node: usize, sites: usize) -> Identity {
         name: format!("p{node}").into(),
         site: format!("s{}", node % sites).into(),
         address: address(node),
+        region: None,
         anchor: None,
         weight: 1,
         kinds: vec!["list".into()],

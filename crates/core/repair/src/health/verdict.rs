@@ -320,7 +320,8 @@ mod tests {
         for (slots_avoidable, condition) in [(0, Condition::Healthy), (7, Condition::Degraded)] {
             let text = String::from("the loss of host big would lose 7 of 8 slots");
             let risk = Risk { name: "big".into(), slots_lost: 7, slots_stopped: 0, text };
-            let exposure = Exposure { site: None, host: Some(risk.clone()), slots_avoidable };
+            let exposure =
+                Exposure { host: Some(risk.clone()), slots_avoidable, ..Exposure::default() };
             let judged = Verdict { age_ms: Some(0), exposure, ..Verdict::default() }.judge();
             assert!(judged.0 == condition && judged.1.contains(&risk.text), "{judged:?}");
         }

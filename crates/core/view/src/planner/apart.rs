@@ -30,17 +30,22 @@ pub(crate) fn leaves_to_one_host(view: &View, holders: &[PeerId], next: &[PeerId
         && view.members().any(|(peer, member)| !member.draining && is_elsewhere(&peer))
 }
 
+/// The site, the host and the region of `peer`. Without names, the site stands for the region.
+pub(super) fn domains(view: &View, peer: PeerId) -> [u32; 3] {
+    let site = view.member(peer).map_or(0, |it| it.site.0);
+    [site.into(), view.host_of(peer).0, view.region_of(peer).map_or(site, |it| it.first.0).into()]
+}
+
 /// Whether the peer has filled its size under a ration, and no peer without one could keep its
 /// slots' copies as far apart.
 pub(super) fn is_rationed_for_spread(view: &View, peer: PeerId, member: &Member) -> bool {
-    let domains = |peer, member: &Member| [member.site.0.into(), view.host_of(peer).0];
     let has_gap = |level: usize| {
         let roomy = view.takers().filter(|(_, it)| it.ration.slots.is_none());
-        let roomy = BTreeSet::from_iter(roomy.map(|(other, it)| domains(other, it)[level]));
-        roomy.len() < 3 && !roomy.contains(&domains(peer, member)[level])
+        let roomy = BTreeSet::from_iter(roomy.map(|(other, _)| domains(view, other)[level]));
+        roomy.len() < 3 && !roomy.contains(&domains(view, peer)[level])
     };
     let has_filled = member.has_reached_size() && member.is_limited_by_size();
-    member.ration.slots.is_some() && has_filled && (0..2).any(has_gap)
+    member.ration.slots.is_some() && has_filled && (0..3).any(has_gap)
 }
 
 /// The peers with rations to spare. The target may have spent those on slots that stay on a holder
@@ -109,9 +114,9 @@ fn held_until(
         if view.takers().any(|(other, member)| !member.is_up() && is_better(other)) {
             return Some(Time::NEVER);
         }
-        // Its disk may be full for a moment only.
+        // Its disk may be full for a while only, so it gets as long as a full holder does.
         let since = roster.cramped().filter(|it| is_better(it.0)).map(|(_, since)| since).max();
-        return since.map(|since| since + round.tuning.disk_grace);
+        return since.map(|since| since + round.tuning.apart_grace);
     }
     if leaver.disk.condition != Condition::Full {
         return Some(Time::NEVER);

@@ -3,7 +3,7 @@
 //! A ration is cut when the peer's slots no longer fit, to what does. It is raised only once that
 //! would add an eighth and leave an eighth free, and has for a while. So data that hovers moves no slot.
 
-use super::{Roster, Round};
+use super::{Roster, Round, apart};
 use crate::shares::Shares;
 use crate::{Condition, Edit, Member, Ration, View};
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -169,9 +169,9 @@ fn is_too_small(view: &View, member: &Member) -> bool {
 fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> BTreeMap<PeerId, u64> {
     let all = u64::from(view.slot_count());
     let (mut small, mut total) = (BTreeMap::new(), 0);
-    // What the other peers have room for, in each site and on each host.
-    let mut room = [BTreeMap::<u32, u64>::new(), BTreeMap::new()];
-    let domains = |peer| [view.member(peer).map_or(0, |it| it.site.0.into()), view.host_of(peer).0];
+    // What the other peers have room for, in each site, on each host and in each region.
+    let mut room = [BTreeMap::<u32, u64>::new(), BTreeMap::new(), BTreeMap::new()];
+    let domains = |peer| apart::domains(view, peer);
     for ((peer, member), &due) in view.takers().zip(dues) {
         let fit = slots_that_fit(member, view.slots_of(peer).len() as u64, slot_bytes);
         let slots = with_margin(view, fit);
@@ -196,7 +196,7 @@ fn needed(view: &View, dues: &[u64], slot_bytes: Option<u64>) -> BTreeMap<PeerId
     small.retain(|&peer, _| {
         let has_gap =
             |level: usize| room[level].get(&domains(peer)[level]).is_none_or(|&it| it < all);
-        total >= 3 * all && (0..2).any(|level| are_short[level] && has_gap(level))
+        total >= 3 * all && (0..3).any(|level| are_short[level] && has_gap(level))
     });
     small
 }

@@ -19,6 +19,8 @@ pub struct Candidate {
     pub peer: PeerId,
     /// Where.
     pub site: SiteId,
+    /// The region of that site. It is `None` for all candidates if the fabric has named none.
+    pub region: Option<Region>,
     /// The first member on its machine.
     pub host: PeerId,
     /// Its share, relative to the others.
@@ -31,19 +33,41 @@ pub struct Candidate {
     pub is_firm: bool,
 }
 
+/// The sites that may fail together. A site that is in no named region is one by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Region {
+    /// The first of its sites.
+    pub first: SiteId,
+    /// Whether it has half of the roster or more. Its loss then stops every slot, so a second copy
+    /// there costs less than one elsewhere.
+    pub is_large: bool,
+}
+
+/// The most copies in a region and in a large one, from the best to the worst.
+const PER_REGION: [[usize; 2]; 4] = [[1, 1], [1, 2], [2, 2], [3, 3]];
+
+const ANYWHERE: Spread = Spread { per_site: 3, per_host: 3, per_region: [3, 3] };
+
 /// From the best to the worst. A slot gets a copy under one only if it can't under those before.
-const SPREADS: [Spread; 6] = [
-    Spread { per_site: 1, per_host: 1 },
-    Spread { per_site: 2, per_host: 1 },
-    Spread { per_site: 3, per_host: 1 },
-    Spread { per_site: 1, per_host: 3 },
-    Spread { per_site: 2, per_host: 3 },
-    Spread { per_site: 3, per_host: 3 },
-];
+fn spreads(candidates: &[Candidate]) -> Vec<Spread> {
+    let is_one_host = candidates.iter().all(|it| it.host == candidates[0].host);
+    let has_regions = candidates.iter().any(|it| it.region.is_some());
+    let mut all = Vec::new();
+    for &per_host in &[1, 3][usize::from(is_one_host)..] {
+        for &per_region in &PER_REGION[if has_regions { 0 } else { 3 }..] {
+            all.extend((1..=per_region[1]).map(|per_site| Spread {
+                per_site,
+                per_host,
+                per_region,
+            }));
+        }
+    }
+    all
+}
 
 /// The holders of each of `slots` slots. The order of `candidates` makes no difference.
 ///
-/// A slot's copies are on different hosts, and in different sites, as far as the rations allow.
+/// A slot's copies are on different hosts, and in different regions and sites, as far as the rations allow.
 /// Within that, no peer gets over 1.1 times its share. Peers with sizes are kept nearer to their
 /// shares, since the fullest decides when the fabric is full.
 pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
@@ -57,20 +81,19 @@ pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
         let caps = shares.caps(candidates, slots, percent);
         caps.into_iter().zip(&room).map(|(cap, &room)| cap.min(room)).collect()
     };
-    let is_one_host = candidates.iter().all(|it| it.host == candidates[0].host);
-    let spreads = &SPREADS[if is_one_host { 3 } else { 0 }..];
+    let spreads = spreads(candidates);
     if shares.are_by_size() {
         table.walk(spreads[0], &caps(CAP_PERCENT_BY_SIZE));
         table.walk(spreads[0], &caps(105));
     }
     let by_share = caps(110);
-    for &spread in spreads {
+    for spread in spreads {
         table.fill(spread, &by_share);
         table.fill(spread, &room);
         table.share_out(spread, &room);
     }
     // What is left can go only to peers that have no room for it.
-    table.walk(SPREADS[5], &alloc::vec![u64::MAX; candidates.len()]);
+    table.walk(ANYWHERE, &alloc::vec![u64::MAX; candidates.len()]);
     table.break_monopolies(&room);
     table.into_holders()
 }

@@ -12,21 +12,17 @@ use selvedge_types::{Holders, PeerId};
 /// several sites. Way is made for this many.
 const MOST_BLOCKED: usize = 4;
 
-/// The most copies of one slot in a site, and on a host.
+/// The most copies of one slot in a site, on a host, and in a region.
 #[derive(Clone, Copy)]
 pub(super) struct Spread {
     pub per_site: usize,
     pub per_host: usize,
+    /// In one that is not large, and in one that is.
+    pub per_region: [usize; 2],
 }
 
-impl Spread {
-    fn limits(self) -> [usize; 2] {
-        [self.per_site, self.per_host]
-    }
-}
-
-/// A peer's site and its host, which are numbered together.
-type Domains = [usize; 2];
+/// A peer's site, host and region, which are numbered together. Without names, all is one region.
+type Domains = [usize; 3];
 
 /// The peers of one slot, in the order in which they took it.
 #[derive(Clone, Copy, Default)]
@@ -50,12 +46,12 @@ struct Open {
     /// Apart from the picks, because most steps meet a full slot and this stays in the cache.
     is_open: Vec<bool>,
     count: u32,
-    /// For each site and host, those in which it has all the copies that it may.
+    /// For each site, host and region, those in which it has all the copies that it may.
     blocked: Vec<u32>,
 }
 
 impl Open {
-    /// The site or host that keeps a peer out of every one.
+    /// The site, host or region that keeps a peer out of every one.
     fn barrier(&self, domains: Domains) -> Option<usize> {
         domains.into_iter().find(|&domain| self.blocked[domain] == self.count)
     }
@@ -79,11 +75,14 @@ impl<'a> Table<'a> {
         let hosts: BTreeSet<PeerId> = candidates.iter().map(|it| it.host).collect();
         let hosts: BTreeMap<PeerId, usize> = hosts.into_iter().zip(sites..).collect();
         let copies = candidates.len().min(3);
+        let regions = BTreeSet::from_iter(candidates.iter().map(|it| it.region));
+        let regions = BTreeMap::from_iter(regions.into_iter().zip(sites + hosts.len()..));
+        let domains = |it: &Candidate| [it.site.0.into(), hosts[&it.host], regions[&it.region]];
         Table {
             candidates,
             walkers: Walkers::new(candidates.iter().map(|it| (it.peer, shares.of(it)))).into(),
-            domains: candidates.iter().map(|it| [it.site.0.into(), hosts[&it.host]]).collect(),
-            domain_count: sites + hosts.len(),
+            domains: candidates.iter().map(domains).collect(),
+            domain_count: sites + hosts.len() + regions.len(),
             picks: vec![Picks::default(); slots as usize],
             taken: vec![0; candidates.len()],
             copies,
@@ -130,14 +129,14 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// Leaves no slot to one host or site while a peer elsewhere is below its cap. Health counts
+    /// Leaves no slot to one host, site or region while a peer elsewhere is below its cap. Health counts
     /// on that, and the walks miss a few where hosts claim several sites.
     pub fn break_monopolies(&mut self, caps: &[u64]) {
         // Each exchange makes a slot less crowded, and may leave room for another.
-        while self.copies > 1 && (self.break_up(1, caps) || self.break_up(0, caps)) {}
+        while self.copies > 1 && [1, 0, 2].into_iter().any(|level| self.break_up(level, caps)) {}
     }
 
-    /// Does so once for the sites, at level 0, or the hosts. Says whether a slot changed.
+    /// Does so once for the sites, at level 0, the hosts or the regions. Says whether a slot changed.
     fn break_up(&mut self, level: usize, caps: &[u64]) -> bool {
         let sole_domain = |table: &Table, slot: usize| {
             let mut all = table.picks.get(slot)?.iter().map(|peer| table.domains[peer][level]);
@@ -153,8 +152,9 @@ impl<'a> Table<'a> {
                 return ControlFlow::Break(());
             }
             if let Some(domain) = sole_domain(self, slot).filter(|&it| it != own) {
-                let shared =
-                    |&it: &usize| [1, 0].map(|at| self.domains[it][at] == self.domains[peer][at]);
+                let shared = |&it: &usize| {
+                    [1, 0, 2].map(|at| self.domains[it][at] == self.domains[peer][at])
+                };
                 let crowd = |&it: &usize| (shared(&it), self.copies_in(slot, self.domains[it]));
                 let outgoing = self.picks[slot].iter().max_by_key(crowd).expect("it has holders");
                 self.remove(slot, outgoing);
@@ -222,10 +222,10 @@ impl<'a> Table<'a> {
     /// goes to the site that has the fewest hosts. Says whether any did.
     fn vacate_shared_sites(&mut self, caps: &[u64]) -> bool {
         let mut hosts_in = vec![0; self.domain_count];
-        BTreeSet::from_iter(&self.domains).into_iter().for_each(|[site, _]| hosts_in[*site] += 1);
+        BTreeSet::from_iter(&self.domains).into_iter().for_each(|[site, ..]| hosts_in[*site] += 1);
         let mut peers_of = vec![Vec::new(); self.domain_count];
         self.walkers.indexes().for_each(|peer| peers_of[self.domains[peer][1]].push(peer));
-        let rivals: Vec<u32> = self.domains.iter().map(|[site, _]| hosts_in[*site]).collect();
+        let rivals: Vec<u32> = self.domains.iter().map(|[site, ..]| hosts_in[*site]).collect();
         peers_of.iter_mut().for_each(|peers| peers.sort_by_key(|&peer| rivals[peer]));
         let mut has_changed = false;
         for slot in 0..self.picks.len() {
@@ -236,7 +236,9 @@ impl<'a> Table<'a> {
             for peer in picks.iter() {
                 let siblings = peers_of[self.domains[peer][1]].iter().copied();
                 let better = siblings.take_while(|&it| rivals[it] < rivals[peer]).find(|&it| {
-                    self.taken[it] < caps[it] && self.copies_in(slot, self.domains[it])[0] == 0
+                    let [in_site, _, in_region] = self.copies_in(slot, self.domains[it]);
+                    let is_apart = in_region == 0 || self.domains[it][2] == self.domains[peer][2];
+                    self.taken[it] < caps[it] && in_site == 0 && is_apart
                 });
                 if let Some(better) = better {
                     self.remove(slot, peer);
@@ -280,28 +282,35 @@ impl<'a> Table<'a> {
         Open { is_open, count, blocked }
     }
 
-    /// Visits the sites and hosts that may have no more copies of the slot, each once.
+    /// Visits the sites, hosts and regions that may have no more copies of the slot, each once.
     fn at_limit(&self, slot: usize, spread: Spread, mut visit: impl FnMut(usize)) {
         let picks = &self.picks[slot];
-        for (level, limit) in spread.limits().into_iter().enumerate() {
-            let domains = picks.iter().map(|peer| self.domains[peer][level]);
-            for (before, domain) in domains.clone().enumerate() {
-                if domains.clone().take(before).filter(|&it| it == domain).count() + 1 == limit {
+        for (before, peer) in picks.iter().enumerate() {
+            for (level, limit) in self.limits(peer, spread).into_iter().enumerate() {
+                let domain = self.domains[peer][level];
+                let earlier =
+                    picks.iter().take(before).filter(|&it| self.domains[it][level] == domain);
+                if earlier.count() + 1 == limit {
                     visit(domain);
                 }
             }
         }
     }
 
-    fn copies_in(&self, slot: usize, domains: Domains) -> [usize; 2] {
+    /// The most copies of one slot in each of the peer's domains.
+    fn limits(&self, peer: usize, spread: Spread) -> [usize; 3] {
+        let is_large = self.candidates[peer].region.is_some_and(|it| it.is_large);
+        [spread.per_site, spread.per_host, spread.per_region[usize::from(is_large)]]
+    }
+
+    fn copies_in(&self, slot: usize, domains: Domains) -> [usize; 3] {
         let fellows = self.picks[slot].iter().map(|peer| self.domains[peer]);
-        [0, 1].map(|level| fellows.clone().filter(|it| it[level] == domains[level]).count())
+        [0, 1, 2].map(|level| fellows.clone().filter(|it| it[level] == domains[level]).count())
     }
 
     fn admits(&self, slot: usize, peer: usize, spread: Spread) -> bool {
-        let [in_site, on_host] = self.copies_in(slot, self.domains[peer]);
-        in_site < spread.per_site
-            && on_host < spread.per_host
+        let copies = self.copies_in(slot, self.domains[peer]).into_iter();
+        copies.zip(self.limits(peer, spread)).all(|(copies, limit)| copies < limit)
             && self.picks[slot].iter().all(|it| it != peer)
     }
 

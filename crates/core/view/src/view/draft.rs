@@ -144,6 +144,7 @@ impl<'a> Draft<'a> {
             Edit::Anchor { ref name, incarnation, ref anchor } => {
                 self.list_anchor(name, incarnation, anchor.clone())
             }
+            Edit::Region { peer, ref region } => self.propose_region(peer, region),
             Edit::ColdStart(number) => self.start_cold(number),
             Edit::Reach { peer, incarnation, reach } => self.list_reach(peer, incarnation, reach),
             Edit::Recall(ref recall) => self.recall(recall),
@@ -261,6 +262,12 @@ impl<'a> Draft<'a> {
         }
         self.index_members();
         self.index_slots();
+        // Any change of the roster may make a region large, or end that.
+        if !self.body.regions.is_empty()
+            && self.body.site_regions() != self.base.body.site_regions()
+        {
+            self.body.header.retargeted = self.version();
+        }
         match self.body.header.rules == self.base.rules() {
             true => self.follow_partings(self.members.clone().into_iter()),
             false => self.follow_partings((0..self.body.members.len() as u32).map(PeerId)),

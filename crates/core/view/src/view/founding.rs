@@ -1,11 +1,12 @@
 //! The first view of a fabric.
 
 use super::snapshot::member_term;
-use super::{Body, Declared, Fields, Header, Row, View};
+use super::{Body, Declared, Fields, Header, Row, Rows, View};
 use crate::{Applicant, MAX_SLOTS, Member, RULES, target};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_types::directive::Founder;
-use selvedge_types::{Duration, FabricId, Hash, PeerId, SiteId, SmolStr, ViewVersion};
+use selvedge_types::operation::SiteRegion;
+use selvedge_types::{Duration, FabricId, Hash, Holders, PeerId, SiteId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How long a peer may be down before others take its place.
@@ -67,6 +68,20 @@ impl View {
         found(founding, &size_of).map_err(FoundingError)
     }
 
+    /// This first view with its sites in these regions, and its slots placed by them.
+    pub fn in_regions(self, named: &[SiteRegion]) -> Result<View, FoundingError> {
+        if named.is_empty() {
+            return Ok(self);
+        }
+        let regions = Arc::new(self.body.regions_with(named).map_err(FoundingError)?);
+        let body = Body { regions: regions.clone(), layout: Arc::default(), ..self.body };
+        let rows = placed(body.clone().seal(None).target());
+        let Body { header, members, sites, declared, .. } = body;
+        let body = Declared::new(declared.kinds.clone())
+            .and_then(|declared| Body::assemble(header, members, rows, sites, declared));
+        Ok(Body { regions, ..body.map_err(FoundingError)? }.seal(None))
+    }
+
     /// This first view as the order to found gives it, having met each founder as `founder_of` says.
     #[must_use]
     pub fn founded_on(&self, founder_of: impl Fn(PeerId, &Member) -> Founder) -> View {
@@ -107,10 +122,9 @@ fn found(founding: Founding, size_of: &dyn Fn(usize) -> Option<u64>) -> Result<V
         member.disk.size = size_of(members.len());
         members.push(member);
     }
-    let placed = (0..).map(PeerId).zip(&members).zip(crate::member::hosts(members.iter()));
-    let candidates: Vec<_> = placed.map(|((peer, it), host)| it.candidate(peer, host)).collect();
-    let row = |holders| Row::from(Fields { holders, placed: version, rare: None });
-    let rows = target(&candidates, slots).into_iter().map(row).collect();
+    let hosted = (0..).map(PeerId).zip(&members).zip(crate::member::hosts(members.iter()));
+    let candidates: Vec<_> = hosted.map(|((peer, it), host)| it.candidate(peer, host)).collect();
+    let rows = placed(target(&candidates, slots));
     let (link, rules, proposer) = (Hash::default(), RULES, None);
     let header = Header { fabric, version, link, rules, grace, proposer, retargeted: version };
     Ok(Body::assemble(
@@ -121,6 +135,11 @@ fn found(founding: Founding, size_of: &dyn Fn(usize) -> Option<u64>) -> Result<V
         Declared::new(declared)?,
     )?
     .seal(None))
+}
+
+fn placed(target: Vec<Holders>) -> Rows {
+    let row = |holders| Row::from(Fields { holders, placed: ViewVersion(1), rare: None });
+    target.into_iter().map(row).collect()
 }
 
 /// The id of the site with this name, which is added if it is new.

@@ -1,8 +1,13 @@
 //! The shapes that protocols lay over the roster: sites, relay groups and the succession order.
 
 use super::{Body, View};
-use crate::Member;
-use alloc::{boxed::Box, collections::BTreeSet, vec, vec::Vec};
+use crate::{Candidate, Member, Region};
+use alloc::{
+    boxed::Box,
+    collections::{BTreeMap, BTreeSet},
+    vec,
+    vec::Vec,
+};
 use core::ops::Range;
 use selvedge_types::net::{Endpoint, SocketAddr};
 use selvedge_types::{PeerId, SiteId, SmolStr, Table};
@@ -10,6 +15,8 @@ use selvedge_types::{PeerId, SiteId, SmolStr, Table};
 /// What follows from the roster alone, and so survives peers going down and coming back.
 pub(super) struct Layout {
     sites: Vec<Vec<PeerId>>,
+    /// For each site, unless no region is named.
+    regions: Vec<Region>,
     /// For each id, its [`View::weakness`].
     weakness: Vec<u8>,
     least_weakness: u8,
@@ -41,7 +48,8 @@ impl Layout {
             2 * (u8::from(speed.is_thin()) + speed.steps_below(best))
                 + u8::from(is_tiny && body.header.rules >= 4)
         }));
-        let groups = super::groups::of(&sites, size, |peer| weakness[peer.0 as usize]);
+        let region = |site| body.regions.get(&SiteId(site as u16))?.as_deref();
+        let groups = super::groups::of(&sites, region, size, |peer| weakness[peer.0 as usize]);
         let mut places = vec![None; body.members.len()];
         for (group, peers) in (0..).zip(&groups) {
             for (index, peer) in (0..).zip(peers) {
@@ -59,6 +67,7 @@ impl Layout {
         let least_weakness =
             body.roster().map(|(it, _)| weakness[it.0 as usize]).min().unwrap_or(0);
         Layout {
+            regions: body.lay_out_regions(&sites),
             sites,
             weakness,
             least_weakness,
@@ -79,6 +88,15 @@ pub(super) fn is_fit_to_propose(member: &Member) -> bool {
 impl Body {
     fn layout(&self) -> &Layout {
         self.layout.get_or_init(|| Box::new(Layout::of(self)))
+    }
+
+    pub(super) fn site_regions(&self) -> &[Region] {
+        &self.layout().regions
+    }
+
+    pub(super) fn candidate(&self, peer: PeerId, member: &Member) -> Candidate {
+        let region = self.site_regions().get(usize::from(member.site.0)).copied();
+        Candidate { region, ..member.candidate(peer, self.layout().hosts[peer.0 as usize]) }
     }
 
     fn address(&self, peer: PeerId) -> Option<SocketAddr> {
@@ -143,13 +161,22 @@ impl View {
         self.body.layout().hosts.get(peer.0 as usize).copied().unwrap_or(peer)
     }
 
-    /// How many pairs of `peers` share a host, and how many a site. Less is better.
-    pub fn crowding(&self, peers: &[PeerId]) -> (usize, usize) {
+    /// The region of `peer`, unless the fabric has named none.
+    pub fn region_of(&self, peer: PeerId) -> Option<Region> {
+        self.body.site_regions().get(usize::from(self.member(peer)?.site.0)).copied()
+    }
+
+    /// How many pairs of `peers` share a host, what those that share a region cost, and how many
+    /// share a site. Less is better.
+    pub fn crowding(&self, peers: &[PeerId]) -> (usize, usize, usize) {
         let site = |peer| self.member(peer).map(|member| member.site);
         let pairs =
             (1..peers.len()).flat_map(|at| peers[..at].iter().map(move |&it| (it, peers[at])));
         let hosts = pairs.clone().filter(|&(a, b)| self.host_of(a) == self.host_of(b)).count();
-        (hosts, pairs.filter(|&(a, b)| site(a) == site(b)).count())
+        let shared = |(a, b)| self.region_of(a).filter(|&it| Some(it) == self.region_of(b));
+        // A pair in a large region is better than one in another, which is better than all three.
+        let regions = pairs.clone().filter_map(shared).map(|it| 3 - usize::from(it.is_large)).sum();
+        (hosts, regions, pairs.filter(|&(a, b)| site(a) == site(b)).count())
     }
 
     /// The roster in groups of about the square root of its size, for two-level trees. A group is
@@ -204,8 +231,8 @@ impl View {
     }
 
     /// The whole roster in the order in which its members step in to propose: the proposer, the
-    /// others that are up, then those that are down. Neighbours are in different sites where
-    /// they can be, so that the loss of a site costs one step. Weak sites, and those with a member down, go after
+    /// others that are up, then those that are down. Neighbours are in different regions and
+    /// sites where they can be, so that the loss of one costs one step. Weak sites, and those with a member down, go after
     /// the others, and those that have been quiet for longest go first. Otherwise an overloaded
     /// one would be given the first ranks' work, and the links for it, again and again.
     pub fn succession(&self) -> &[PeerId] {
@@ -236,6 +263,18 @@ impl View {
                 }
             }
             ranked.sort_unstable();
+            if let Some(sitting) = self.proposer().and_then(|peer| self.region_of(peer)) {
+                let mut turns = BTreeMap::new();
+                let ranked_by_region = ranked.iter().map(|&(class, turn, weakness, .., peer)| {
+                    let (tier, region) = ((class, turn, weakness), self.region_of(peer));
+                    let place = turns.entry((tier, region)).or_insert(0);
+                    *place += 1;
+                    ((tier, *place, region == Some(sitting)), peer)
+                });
+                let mut all: Vec<_> = ranked_by_region.collect();
+                all.sort_by_key(|&(rank, _)| rank);
+                return Box::new(all.into_iter().map(|(_, peer)| peer).collect());
+            }
             Box::new(ranked.into_iter().map(|(.., peer)| peer).collect())
         })
     }

@@ -18,6 +18,7 @@ mod old_addresses;
 mod owner;
 mod partings;
 mod recall;
+mod regions;
 mod revoked;
 mod roster_edits;
 mod row;
@@ -97,6 +98,7 @@ struct Body {
     old_addresses: Arc<old_addresses::OldAddresses>,
     /// The hosts that are shut out.
     revoked: Arc<BTreeSet<SmolStr>>,
+    regions: Arc<regions::Regions>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,
@@ -345,7 +347,7 @@ impl View {
         &self,
         members: impl Iterator<Item = (PeerId, &'a Member)>,
     ) -> Vec<Candidate> {
-        members.map(|(peer, member)| member.candidate(peer, self.host_of(peer))).collect()
+        members.map(|(peer, member)| self.body.candidate(peer, member)).collect()
     }
 
     /// The peers that are in the target only because too few take slots for three copies: those
@@ -372,7 +374,7 @@ impl View {
         all[takers..].iter().copied().collect()
     }
 
-    /// What the loss of one site or one host would cost.
+    /// What the loss of one region, site or host would cost.
     pub fn exposure(&self) -> &Exposure {
         self.exposure.get_or_init(|| Exposure::of(self).into())
     }
@@ -382,7 +384,7 @@ impl View {
         self.body.short_slots == 0
     }
 
-    /// The version that last changed which peers take slots, or their sites, weights, sizes or rations.
+    /// The version that last changed which peers take slots, or their sites, regions, weights, sizes or rations.
     pub fn retargeted(&self) -> ViewVersion {
         self.body.header.retargeted
     }

@@ -66,7 +66,8 @@ type Strains = Vec<(PeerId, Strain)>;
 /// Follows those, unless it and the next are empty.
 type MayBeDead = Vec<PeerId>;
 
-/// Follows those. The last skip and the old addresses follow it, if there are any.
+/// Follows those. The last skip and the old addresses follow it, and then the regions,
+/// as far as there are any.
 type Heard = Vec<(SlotId, Holders)>;
 
 impl View {
@@ -127,10 +128,14 @@ impl View {
                 let heard = self.unusual_slots().map(|slot| (slot, self.slot(slot).heard));
                 let last: (MayBeDead, Heard) =
                     (dead.collect(), heard.filter(|it| !it.1.is_empty()).collect());
-                if last != Default::default() || self.body.past().is_some() {
+                let Body { skip, old_addresses, regions, .. } = &self.body;
+                if !regions.is_empty() {
+                    bytes = encode(&(last, skip, old_addresses, regions), bytes);
+                } else if let Some(past) = self.body.past() {
+                    bytes = encode(&(last, past), bytes);
+                } else if last != Default::default() {
                     bytes = encode(&last, bytes);
                 }
-                bytes = self.body.past().iter().fold(bytes, |bytes, it| encode(it, bytes));
             }
             Box::new(bytes.into_boxed_slice().into())
         };
@@ -188,7 +193,7 @@ impl View {
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
         let (mut partings, mut skip, mut old_addresses, mut beginnings) = Default::default();
-        let mut revoked = Arc::default();
+        let (mut revoked, mut regions) = Default::default();
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
@@ -218,7 +223,10 @@ impl View {
             let (dead, heard): (MayBeDead, Heard);
             ((dead, heard), rest) = take_addition(rest, &header).map_err(damaged)?;
             if !rest.is_empty() {
-                (skip, old_addresses) = take_addition(rest, &header).map_err(damaged)?.0;
+                ((skip, old_addresses), rest) = take_addition(rest, &header).map_err(damaged)?;
+            }
+            if header.rules >= 6 && !rest.is_empty() {
+                regions = take_addition(rest, &header).map_err(damaged)?.0;
             }
             for (slot, heard) in heard {
                 let Some(mut fields) = rows.get(slot.0).map(Row::fields) else {
@@ -273,6 +281,7 @@ impl View {
             beginnings,
             old_addresses,
             revoked,
+            regions,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -408,6 +417,7 @@ impl Body {
             deletions: Arc::default(),
             lost_chunks: Arc::default(),
             revoked: Arc::default(),
+            regions: Arc::default(),
             lone_starts: Arc::default(),
             partings: Arc::default(),
             skip: None,
@@ -443,6 +453,7 @@ impl Body {
         let covered =
             if self.header.rules >= 6 { encode(&self.beginnings, covered) } else { covered };
         let covered = self.revoked.iter().fold(covered, |covered, it| encode(it, covered));
+        let covered = self.regions.iter().fold(covered, |covered, it| encode(&it, covered));
         View {
             digest: Hash::of(&covered),
             body: self,

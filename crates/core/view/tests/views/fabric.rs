@@ -163,7 +163,7 @@ impl Fabric {
     pub fn assert_copies_apart(&self, site: Option<&str>, host: Option<&str>) {
         assert!(
             self.slots()
-                .all(|(_, it)| it.holders.is_full() && self.view.crowding(&it.holders) == (0, 0))
+                .all(|(_, it)| it.holders.is_full() && self.view.crowding(&it.holders) == (0, 0, 0))
         );
         let all = self.view.slot_count();
         let risk = |what, name: &str| {
@@ -171,7 +171,7 @@ impl Fabric {
             Risk { name: name.into(), slots_lost: 0, slots_stopped: all, text }
         };
         let (site, host) = (site.map(|it| risk("site", it)), host.map(|it| risk("host", it)));
-        assert_eq!(*self.view.exposure(), Exposure { site, host, slots_avoidable: 0 });
+        assert_eq!(*self.view.exposure(), Exposure { site, host, ..Exposure::default() });
     }
 
     #[track_caller]

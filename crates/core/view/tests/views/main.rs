@@ -9,6 +9,7 @@ mod lent_chunks;
 mod lost_chunks;
 mod placement;
 mod planning;
+mod regions;
 mod revoking;
 mod safety;
 mod schedules;

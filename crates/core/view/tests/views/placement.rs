@@ -8,6 +8,7 @@ fn roster(site_sizes: &[u32]) -> Vec<Candidate> {
     (0..)
         .zip(sites)
         .map(|(id, site)| Candidate {
+            region: None,
             peer: PeerId(id),
             site,
             host: PeerId(id),

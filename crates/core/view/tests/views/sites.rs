@@ -364,7 +364,16 @@ fn slots_that_older_rules_put_on_one_host_are_mended() {
 
 fn candidate(id: u32, site: u64, size: u64) -> Candidate {
     let (peer, site) = (PeerId(id), SiteId(site as u16));
-    Candidate { peer, site, host: peer, weight: 1, size: Some(size), ration: None, is_firm: false }
+    Candidate {
+        peer,
+        site,
+        region: None,
+        host: peer,
+        weight: 1,
+        size: Some(size),
+        ration: None,
+        is_firm: false,
+    }
 }
 
 fn sites_of(holders: &Holders, roster: &[Candidate]) -> usize {

@@ -271,7 +271,7 @@ impl Fabric {
 
     /// How many slots have copies that share a site or a host.
     fn crowded(&self) -> usize {
-        self.slots().filter(|(_, it)| self.view.crowding(&it.holders) > (0, 0)).count()
+        self.slots().filter(|(_, it)| self.view.crowding(&it.holders) > (0, 0, 0)).count()
     }
 }
 

@@ -12,6 +12,7 @@ const KEPT_BYTES: u64 = 140 << 20;
 fn roster(peers: u32, sites: u32, mut size: impl FnMut(u32) -> u64) -> Vec<Candidate> {
     let site = |id| SiteId((id % sites) as u16);
     let peer = |id| Candidate {
+        region: None,
         peer: PeerId(id),
         site: site(id),
         host: PeerId(id),

@@ -293,6 +293,12 @@ impl Director {
             self.order(Action::Readdress(peers));
             return has_victims;
         }
+        if fault.kind == FaultKind::NameRegions {
+            let sites = BTreeSet::from_iter(peers.iter().map(|&it| self.conditions.peers[it].site));
+            let placed = |site| Some((site, workload.scenario().fabric.region_of(site)?));
+            self.order(Action::NameRegions(sites.into_iter().filter_map(placed).collect()));
+            return has_victims;
+        }
         if fault.kind == FaultKind::Partition {
             let from = fault.from.map(|who| self.resolve(now, firing, who, view, rng));
             let (id, from) = (self.id(), from.map(|peers| self.group(&peers)));

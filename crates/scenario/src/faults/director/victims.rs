@@ -54,6 +54,11 @@ impl Director {
         };
         let hottest = || self.workload.hottest_role(now - self.start);
         let mut peers: Vec<usize> = match who {
+            Who::Region(region) => {
+                let fabric = &self.workload.scenario().fabric;
+                let is_there = |site: &usize| fabric.region_of(*site) == Some(region);
+                at_sites(&Vec::from_iter((0..fabric.sites).filter(is_there)))
+            }
             Who::Site(site) => at_sites(&[site]),
             Who::Sites(count) => {
                 let mut sites: Vec<_> = (0..self.workload.topology().sites()).collect();
