@@ -24,11 +24,11 @@ fn so_it_has_where_each_peer_is_a_site() {
 }
 
 #[test]
-fn without_names_that_blackout_stops_roles_until_it_ends() {
+fn without_names_that_blackout_fails_requests() {
     let naming = "[[fault]]\nat = '25s'\nkind = 'name_regions'\nwho = 'peers:100%'";
     let scenario = Scenario::parse(&format!("{BLACKOUT}\n{naming}")).unwrap();
     let report = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap().report;
-    assert!(report.longest_role_gap_ms > 10_000.0, "{report}");
+    assert!(report.to_string().contains("too few of the slot's holders are up"), "{report}");
 }
 
 #[test]
