@@ -15,7 +15,7 @@ import urllib3
 from selvedge_client import Client
 
 from .conftest import LIMIT_S, Fabric
-from .test_mirrors import cache, publish  # noqa: F401
+from .test_mirrors import cache, held_address, publish  # noqa: F401
 from .test_s3 import contents, run, selvedge
 
 pytestmark = pytest.mark.usefixtures("s3_user")
@@ -120,7 +120,8 @@ def test_tools_that_ignore_a_failed_head_get_no_list(
             for headers in [{}, {"Accept": "*/*"}]:
                 for kept in [url, f"http://{address}/"]:
                     urllib3.request("GET", kept, headers=headers, timeout=LIMIT_S)
-            assert "selvedge dataset fetch" in refusal(command)
+            is_told = tool == "rclone" or address != cache
+            assert ("selvedge dataset fetch" if is_told else "inflate") in refusal(command)
         assert urllib3.request("GET", f"http://{address}/d/obs/1/").status == 200
 
 
@@ -152,3 +153,90 @@ def test_rclone_still_copies_the_files_that_it_is_told_of(fabric: Fabric) -> Non
     assert contents(Path("copy")) == OLD
     publish(fabric, {"c.csv": b"new"}, keep=1)
     refusal(["rclone", "sync", *options, ":http:", "copy"])
+
+
+@contextmanager
+def nginx(locations: str) -> Iterator[str]:
+    """A site whose own `/` is a list with no names. Its cache `kept` ignores `Vary`."""
+    Path("site").mkdir(exist_ok=True)
+    with held_address() as address:
+        kinds = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        Path("site.conf").write_text(f"""daemon off; master_process off; pid pid; events {{}}
+            http {{ access_log off; {"".join(f"{it}_temp_path {it};" for it in kinds)}
+                proxy_cache_path kept keys_zone=kept:1m;
+                proxy_cache kept; proxy_cache_valid any 10m; proxy_ignore_headers Vary;
+                server {{ listen {address}; root site; autoindex on; {locations} }} }}""")
+        command = ["nginx", "-p", str(Path.cwd()), "-c", "site.conf", "-e", "stderr"]
+        with subprocess.Popen(command) as server:
+            try:
+                retries = urllib3.Retry(10, backoff_factor=0.05)
+                urllib3.request("GET", f"http://{address}/", retries=retries)
+                yield address
+            finally:
+                server.kill()
+
+
+def lftp(url: str, name: str = "Mozilla/5.0") -> list[str]:
+    settings = f"set net:max-retries 1; set http:user-agent {name}"
+    return ["lftp", "-c", f"{settings}; open {url}; mirror --delete . copy"]
+
+
+def browse(url: str) -> None:
+    for kind in ["application/json", "text/html"]:
+        urllib3.request("GET", url, headers={"Accept": kind}, timeout=LIMIT_S)
+
+
+def test_lftp_under_another_name_takes_no_other_page_for_its_folder(fabric: Fabric) -> None:
+    publish(fabric, {"c.csv": b"retired"})
+    files = OLD | {"index.html": b"<p>no links"}
+    number, peer = publish(fabric, files, keep=1), fabric.peers[0]["http"]
+    with nginx(f"location / {{ proxy_pass http://{peer}; }}") as cached:
+        for address in [peer, cached]:
+            for path in ["obs/1/", "obs/latest/", "obs/9/", "none/1/"]:
+                browse(f"http://{address}/")
+                refusal(lftp(f"http://{address}/d/{path}"))
+            url = f"http://{address}/d/obs/{number}/"
+            browse(url)
+            run(*lftp(url))
+            assert contents(Path("copy")) == files
+            Path("copy/index.html").unlink()
+
+
+def test_no_refusal_sends_lftp_to_another_sites_root(fabric: Fabric) -> None:
+    publish(fabric, OLD)
+    with nginx(f"location /d/ {{ proxy_pass {fabric.url(0)}; }}") as address:
+        for path in ["obs/1/", "obs/latest/", "obs/9/"]:
+            refusal(lftp(f"http://{address}/d/{path}", "lftp/4"))
+
+
+def test_rclone_under_another_name_gets_no_browsers_list_from_a_cache(fabric: Fabric) -> None:
+    number = publish(fabric, {"c.csv": b"new"})
+    with nginx(f"location /d/ {{ proxy_pass {fabric.url(0)}; }}") as address:
+        urllib3.request("GET", f"http://{address}/d/obs/{number}/", headers={"Accept": "text/html"})
+        refusal([*mirror("rclone", address, number), "--user-agent=Mozilla/5.0"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("server", ["gateway", "nginx"])
+def test_known_issue_lftp_mirrors_a_sites_root_for_a_missing_folder(
+    fabric: Fabric, server: str
+) -> None:
+    """With plain nginx no gateway has a part in it."""
+    passed = f"location /d/ {{ proxy_pass {fabric.url(0)}; }}"
+    with nginx(passed if server == "gateway" else "") as address:
+        refusal(lftp(f"http://{address}/d/obs/9/"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("server", ["gateway", "nginx"])
+def test_known_issue_lftp_passes_over_a_file_that_fails(fabric: Fabric, server: str) -> None:
+    """It keeps the old file and succeeds, or it removes that and then fails."""
+    newer = OLD | {"a.csv": b"newer"}
+    number = publish(fabric, newer)
+    folder = Path(f"site/d/obs/{number}")
+    folder.mkdir(parents=True)
+    for name, data in newer.items():
+        (folder / name).write_bytes(data)
+    passed = f"location /d/ {{ proxy_pass {fabric.url(0)}; }}" if server == "gateway" else ""
+    with nginx(f"location ~ a.csv {{ return 410; }} {passed}") as address:
+        refusal(lftp(f"http://{address}/d/obs/{number}/"))

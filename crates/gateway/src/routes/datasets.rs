@@ -5,7 +5,7 @@ pub mod downloads;
 pub mod file;
 mod folder;
 mod latest;
-pub mod mirrors;
+mod mirrors;
 pub mod misses;
 pub mod whole;
 

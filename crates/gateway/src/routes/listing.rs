@@ -1,15 +1,14 @@
 //! A list of datasets, versions or names, as HTML or as JSON.
 
 use crate::reply::{self, Reply};
-use hyper::header::{ACCEPT, CONTENT_DISPOSITION, HeaderValue, LOCATION, VARY};
+use hyper::header::{ACCEPT, CACHE_CONTROL, CONTENT_DISPOSITION, HeaderValue, LOCATION, VARY};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_dataset::{Dataset, Described, Entry, Version, escape};
 use serde_json::{Value, json};
 
 pub const HTML: &str = "text/html; charset=utf-8";
 
-/// The same type, in a legal spelling that rclone fails on. That holds where it goes by another name,
-/// or gets a list that a cache has kept for someone else.
+/// The same type, in a legal spelling that rclone fails on. That holds where it goes by another name.
 const HTML_NOT_FOR_RCLONE: &str = "text/html ; charset=utf-8";
 
 /// What comes before and after the lines of a list in HTML.
@@ -85,6 +84,8 @@ pub fn reply(
         false => reply::bytes(HTML_NOT_FOR_RCLONE, html(rows, next)),
     };
     reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept, User-Agent"));
+    // A cache that ignores that would give a mirror JSON, an index or a part, and it would delete the rest.
+    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // Otherwise wget saves it over the folder's own `index.html`.
     let name = HeaderValue::from_static("inline; filename=selvedge-index.html");
     reply.headers_mut().insert(CONTENT_DISPOSITION, name);

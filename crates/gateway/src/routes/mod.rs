@@ -70,12 +70,6 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
             exchange.route = if count > 2 { "dataset_get" } else { "datasets" };
             Ok(Box::pin(datasets::answer(gateway, on, &head)).await)
         }
-        // lftp mirrors this page if it can't enter the folder that it was given, and deletes all else.
-        _ if segments == [""]
-            && let Some(refusal) = datasets::mirrors::refuse_list(&head, None) =>
-        {
-            Ok(refusal)
-        }
         true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,
         false => route(gateway, on, &head, segments, body, &mut exchange.route).await,
     };
@@ -140,7 +134,7 @@ async fn route(
         }
     };
     match *segments {
-        [""] => return is("page", "GET").and(page::file("index.html")),
+        [""] => return is("page", "GET").and(page::root(head)),
         ["page", name] => return is("page", "GET").and(page::file(name)),
         // A crawler that is asked for a token here fails, or keeps out.
         ["robots.txt"] => return Err(Error::not_found("there are no rules for crawlers")),

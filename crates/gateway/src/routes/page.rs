@@ -1,10 +1,13 @@
 //! The web page, and the summary of a view that it draws.
 
-use super::Answer;
+use super::{Answer, listing};
 use crate::Gateway;
 use crate::error::Error;
 use crate::reply;
-use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{
+    ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, HeaderValue, VARY, X_CONTENT_TYPE_OPTIONS,
+};
+use hyper::{StatusCode, http::request::Parts};
 use selvedge_types::{RoleId, SmolStr, ViewVersion};
 use selvedge_view::{Description, View};
 use serde::Serialize;
@@ -15,6 +18,20 @@ const MOST_OWNERS: u32 = 20_000;
 /// The page can load nothing from elsewhere, send nothing elsewhere, and run no inline script.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
     img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// lftp mirrors `/` if it can't enter the folder that it was given, and deletes all that this does not name.
+/// So a reader that takes any type gets the page with a status that fails lftp, but not curl or a probe.
+pub fn root(head: &Parts) -> Answer {
+    let mut reply = file("index.html")?;
+    if head.headers.contains_key(ACCEPT) && !listing::wants_page(head) {
+        *reply.status_mut() = StatusCode::MULTIPLE_CHOICES;
+    }
+    reply.headers_mut().extend([
+        (VARY, HeaderValue::from_static("Accept")),
+        (CACHE_CONTROL, HeaderValue::from_static(crate::caching::PRIVATE)),
+    ]);
+    Ok(reply)
+}
 
 /// One of the page's own files, which hold nothing of the fabric and so need no token.
 pub fn file(name: &str) -> Answer {

@@ -1,11 +1,13 @@
 //! rclone and lftp ask for the head of each name in a list, and pass over any failure. rclone then
 //! deletes its copy and lftp keeps an old one, and both succeed. So neither gets a list.
+//!
+//! Under another name rclone fails on a list's type, and lftp gets a whole list or an error, as from any server.
 
 use crate::error::Error;
 use crate::patron::is_from;
 use crate::reply::Reply;
 use crate::routes::listing;
-use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::header::{CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, HeaderValue};
 use hyper::{Method, StatusCode, ext::ReasonPhrase, http::request::Parts};
 use selvedge_dataset::Address;
 
@@ -30,9 +32,12 @@ pub fn refuse_list(head: &Parts, address: Option<&Address>) -> Option<Reply> {
     );
     let mut reply = Error::new(StatusCode::FORBIDDEN, "forbidden", &cause).into_reply();
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    if tool == "lftp" && head.method == Method::HEAD {
-        // That is how it enters a folder. If it can't, it mirrors the server's root in its place.
+    let is_direct = head.headers.get(CONNECTION).is_some_and(|it| it == "keep-alive");
+    if tool == "lftp" && (head.method == Method::HEAD || !is_direct) {
+        // It enters a folder with a `HEAD`, which a cache turns into a `GET`. If that fails it mirrors
+        // `/`, which may be another site's. So it is let in, and fails on a body that it can't decode.
         *reply.status_mut() = StatusCode::OK;
+        reply.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
     } else if let Ok(phrase) = ReasonPhrase::try_from(cause) {
         // Both show only the status line.
         reply.extensions_mut().insert(phrase);
