@@ -51,7 +51,7 @@ fn describe<M: SerializeMap>(version: &Version, mut map: M) -> Result<M::Ok, M::
     map.serialize_entry("publisher", &version.publisher.as_ref().map(|it| it.name()))?;
     map.serialize_entry("files", &version.root.totals.files)?;
     map.serialize_entry("bytes", &version.root.totals.bytes)?;
-    map.serialize_entry("added_bytes", &version.added)?;
+    map.serialize_entry("added_bytes", &version.counted())?;
     map.end()
 }
 

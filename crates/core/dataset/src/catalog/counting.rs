@@ -147,6 +147,11 @@ impl Catalog {
             self.recount(&mut record, core::mem::replace(&mut held.version.added, added), added);
             VERSIONS.insert(cx, &key, &held);
         }
+        if holds && count.corrections.len() < CORRECTIONS {
+            let later = others.iter().map(|it| it.number);
+            let uncounted = later.chain(new.filter(|_| newest.is_none())).min();
+            record.guessed_from = uncounted.zip(record.guessed_from).map(|(a, b)| a.max(b));
+        }
         if holds && others.is_empty() {
             (record.most, record.drift) = (Some(count.used), (0, 0));
             record.spilt *= u64::from(count.corrections.len() == CORRECTIONS);

@@ -378,7 +378,8 @@ impl Catalog {
         rights::require(cx, Right::Read, &name)?;
         let range = (name.clone(), after.saturating_add(1))..=(name.clone(), u64::MAX);
         let page = VERSIONS.range(cx, range).take(PAGE);
-        page.map(|entry| versions::not_ahead(cx, &name, entry?.1.version)).collect()
+        let record = DATASETS.get(cx, &name)?.unwrap_or_default();
+        page.map(|entry| versions::not_ahead(cx, &name, record.mark(entry?.1.version))).collect()
     }
 
     /// Whether a walk is under way.

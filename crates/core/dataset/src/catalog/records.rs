@@ -42,8 +42,11 @@ pub struct Version {
     pub root: Node,
     /// When it was committed, in milliseconds since 1970.
     pub published_ms: u64,
-    /// The size of its distinct chunks that no earlier kept version has. Just after a change it may be a guess.
+    /// The size of its distinct chunks that no earlier kept version has. See [`Version::counted`].
     pub added: u64,
+    /// Whether `added` is a guess. Only the answer to a read says so.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_guess: bool,
     /// See [`Version::date_of`]. Earlier releases recorded none.
     #[serde(default)]
     pub dates: Option<Dates>,
@@ -56,6 +59,11 @@ pub struct Version {
 }
 
 impl Version {
+    /// What it adds, unless that has yet to be counted after a change.
+    pub fn counted(&self) -> Option<u64> {
+        (!self.is_guess).then_some(self.added)
+    }
+
     /// Its root, as a folder with no name.
     pub fn entry(&self) -> Entry {
         let modified = Modified::from_ms(self.published_ms);
@@ -235,9 +243,22 @@ pub(super) struct Record {
     /// What retired versions had added, and later ones than their next may still have.
     #[serde(default)]
     pub spilt: u64,
+    /// What the versions from this number on have added is a guess.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guessed_from: Option<u64>,
 }
 
 impl Record {
+    /// What a version adds depends only on those before it, so a change leaves those as they were.
+    pub fn guess_from(&mut self, number: u64) {
+        self.guessed_from = Some(self.guessed_from.map_or(number, |it| it.min(number)));
+    }
+
+    /// `version` as a reader is told of it.
+    pub fn mark(&self, version: Version) -> Version {
+        Version { is_guess: self.guessed_from.is_some_and(|it| it <= version.number), ..version }
+    }
+
     /// Gives `version` dates above all that the dataset has had.
     pub fn date(&mut self, version: &mut Version, times: Times, now_ms: u64) {
         let now = Modified::from_ms(now_ms).seconds;
@@ -253,7 +274,7 @@ impl Record {
     pub fn at(&self, name: String, version: Version) -> Dataset {
         let Record { is_public, versions, used, quota, .. } = *self;
         let used = used.saturating_add(self.spilt);
-        Dataset { name, is_public, versions, used, quota, version }
+        Dataset { name, is_public, versions, used, quota, version: self.mark(version) }
     }
 }
 

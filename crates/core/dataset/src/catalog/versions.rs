@@ -117,8 +117,17 @@ impl Catalog {
             && VERSIONS.contains(cx, &(name.clone(), number - 1));
         let oldest_change = commit.oldest_change.filter(|_| follows_base);
         let (dates, fallbacks) = Default::default();
-        let mut version =
-            Version { number, root, published_ms, added, dates, fallbacks, publisher };
+        let mut version = Version {
+            number,
+            root,
+            published_ms,
+            added,
+            is_guess: false,
+            dates,
+            fallbacks,
+            publisher,
+        };
+        record.guess_from(number);
         record.date(
             &mut version,
             Times { oldest_change, newest: commit.newest_time },
@@ -182,6 +191,7 @@ impl Catalog {
         record.versions -= 1;
         record.spent = record.spent.max(draft);
         self.recount(record, version.added, 0);
+        record.guess_from(number);
         let mut dead = version.added;
         // The next version may share what this one added, and so takes over as much as it can hold.
         if let Some(mut next) = first_after(cx, name, number)? {

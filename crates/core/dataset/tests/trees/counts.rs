@@ -40,8 +40,20 @@ fn a_retirement_takes_nothing_from_the_used_bytes_that_a_later_version_has() {
 }
 
 #[test]
-#[should_panic(expected = "it adds too little")]
-fn known_issue_a_version_that_brings_files_back_adds_too_little_for_a_while() {
-    let latest = now(brought_back().datasets().resolve("obs", None)).unwrap().version;
-    assert!(latest.added >= FILE, "it adds too little");
+fn what_a_version_that_brings_files_back_adds_is_unknown_until_it_is_counted() {
+    let fabric = brought_back();
+    let latest = || now(fabric.datasets().resolve("obs", None)).unwrap().version;
+    let all = || now(fabric.datasets().versions("obs")).unwrap();
+    assert_eq!([latest().counted(), all()[1].counted()], [None, None]);
+    fabric.world().pass(1000);
+    assert!(latest().counted() >= Some(FILE));
+    assert!(all().iter().all(|it| it.counted() >= Some(FILE)));
+}
+
+#[test]
+fn a_change_leaves_the_counts_of_earlier_versions() {
+    let fabric = brought_back();
+    fabric.world().pass(1000);
+    now(fabric.datasets().retire("obs", 3)).unwrap();
+    assert!(now(fabric.datasets().resolve("obs", Some(2))).unwrap().version.counted().is_some());
 }
