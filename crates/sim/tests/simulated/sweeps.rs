@@ -215,10 +215,9 @@ fn a_refilled_slot_does_without_a_survivor_that_cannot_list_its_names() {
     });
 }
 
-/// About one seed in twelve shows it.
+/// In about one seed of twelve, the copy goes further than the damaged folder did.
 #[test]
-#[should_panic(expected = "the intact copy stays out")]
-fn known_issue_an_intact_copy_is_taken_for_a_fork_after_a_damaged_start() {
+fn an_intact_copy_is_not_taken_for_a_fork_after_a_damaged_start() {
     let scenario = "
         name = 'old-copy-after-a-damaged-start'
         duration = '20s'

@@ -184,6 +184,11 @@ impl LocalStore {
         (roles, self.chunks.store().found_end().map(|it| (it.segment(), it.size())))
     }
 
+    /// Whether the start has found the role journal damaged, so that all slots begin blank.
+    pub fn was_found_damaged(&self) -> bool {
+        self.roles_opened == Some(TrustLevel::Blank)
+    }
+
     /// What a boot record keeps about the files, apart from their ends.
     pub fn contents(&self) -> Contents {
         let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();

@@ -59,7 +59,12 @@ impl Membership {
     }
 
     /// Takes word of where the start has found the two parts of a [`Reach`] to end, if it has read them.
-    pub fn has_data_to(&mut self, cx: &mut Cx, (roles, chunks): (Option<u64>, Option<(u32, u64)>)) {
+    pub fn has_data_to(
+        &mut self,
+        cx: &mut Cx,
+        (roles, chunks): (Option<u64>, Option<(u32, u64)>),
+        is_damaged: bool,
+    ) {
         let first = self.view_log.lineage.chunks_found;
         let may_be_needed = || match self.presence.was_admitted {
             true => self.owes_reach(),
@@ -70,6 +75,7 @@ impl Membership {
         }
         if let Some((roles, found)) = roles.zip(chunks) {
             self.view_log.lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found) });
+            self.view_log.lineage.is_damaged = is_damaged;
             self.list_reach(cx);
         }
     }
@@ -95,6 +101,7 @@ impl Membership {
 
     pub(super) fn list_reach(&mut self, cx: &mut Cx) {
         if let Some(reach) = self.view_log.lineage.reach.filter(|_| self.owes_reach()) {
+            let reach = if self.view_log.lineage.is_damaged { Reach::DAMAGED } else { reach };
             self.request_edit(cx, MemberRequest::Reach(reach));
         }
     }

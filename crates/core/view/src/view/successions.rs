@@ -22,6 +22,11 @@ pub struct Reach {
     pub chunks: (u32, u64),
 }
 
+impl Reach {
+    /// That of a damaged folder. Its slots begin blank, so none goes on from it, and it shuts no other out.
+    pub const DAMAGED: Reach = Reach { roles: u64::MAX, chunks: (u32::MAX, u64::MAX) };
+}
+
 /// A doubted start that followed `process` across a cold start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Succession {
