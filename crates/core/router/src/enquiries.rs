@@ -28,6 +28,7 @@ impl Enquiries {
             Response::Refused(Refusal::Forbidden(_)) => {
                 Err(Failure::Forbidden("this takes the admin's token".into()))
             }
+            Response::Refused(Refusal::Invalid(ref why)) => Err(Failure::Invalid(why.clone())),
             _ => Err(Failure::Unknown("the peer has no report".into())),
         };
         Some((op, outcome))

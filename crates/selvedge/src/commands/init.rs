@@ -155,6 +155,7 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     let view = View::found_with_sizes(founding, |peer| sizes[peer])
         .and_then(|view| view.in_regions(&regions))
         .context("can't found the fabric")?;
+    super::found::check_plan(&view)?;
 
     if let [(_, sole)] = &mut founders[..] {
         authority.let_act_alone(&sole.name);

@@ -201,3 +201,12 @@ fn a_first_view_may_be_larger_than_an_argument() {
     hosts.install(0..3);
     hosts.succeed("found --dir f --wait 120s");
 }
+
+#[test]
+fn init_refuses_a_plan_that_could_not_be_given() {
+    let hosts = Hosts::plan(41, 1);
+    let each = (1..4).map(|n| format!(" --host h{n},s{n},127.79.41.{n}:7000"));
+    let line = format!("init --dir large --slots 750000{}", String::from_iter(each));
+    support::assert_refused(&mut hosts.command(&line), "Give `init` fewer slots");
+    assert!(!hosts.path("large/founding.plan").exists());
+}

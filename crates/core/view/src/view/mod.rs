@@ -35,6 +35,7 @@ pub use leftovers::{CopyReports, Need};
 pub use lost_chunks::{LossReport, LostChunk, MAX_LOST_CHUNKS, Sighting};
 pub use old_addresses::OldAddress;
 pub use recall::Recall;
+pub use roster_edits::ANCHOR_BYTES;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
 pub use successions::{Reach, Successions};
@@ -236,6 +237,11 @@ impl View {
     /// The site's name, or an empty one if there is no such site.
     pub fn site_name(&self, site: SiteId) -> &str {
         self.body.sites.get(usize::from(site.0)).map_or("", SmolStr::as_str)
+    }
+
+    /// The sites with a peer that is marked down. It may only be cut off, and serve what has been closed since.
+    pub fn unreached_sites(&self) -> alloc::collections::BTreeSet<&str> {
+        self.members().filter(|it| !it.1.is_up()).map(|it| self.site_name(it.1.site)).collect()
     }
 
     /// The site with this name.

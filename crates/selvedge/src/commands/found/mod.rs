@@ -13,9 +13,10 @@ use selvedge_live::{Authority, random};
 use selvedge_peer::Quorum;
 use selvedge_types::directive::{Directive, Founder, Meeting};
 use selvedge_types::net::{Access, SocketAddr};
-use selvedge_types::operation::{Done, Operation, Topic};
+use selvedge_types::operation::{Done, Failure, Operation, Topic};
 use selvedge_types::{Duration, History, Incarnation, SmolStr};
-use selvedge_view::{Member, View};
+use selvedge_view::{ANCHOR_BYTES, Member, View};
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -53,17 +54,17 @@ pub fn run(Args { dir, seeds, wait }: Args, _: &Program) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let founded = runtime.block_on(async {
         let client = Client::start(Options::new(authority.client(Access::Admin), Vec::new()))?;
-        let founders = Founders { client, addresses: [addresses, seeds].concat(), wait };
+        let founders = Founders {
+            client,
+            refusal: Cell::new(None),
+            addresses: [addresses, seeds].concat(),
+            wait,
+        };
         let (id, view) = match recorded {
             Some(order) => order,
             None => {
                 let view = founders.meet(&plan).await?;
-                let (size, most) = (view.snapshot().len(), Directive::MAX_VIEW_BYTES);
-                ensure!(
-                    size <= most,
-                    "a first view has at most {most} bytes, not {size}. Give `init` fewer slots, or \
-                     fewer peers and add the rest later"
-                );
+                check_size(&view)?;
                 papers.save_order(random(), &view)?
             }
         };
@@ -80,8 +81,31 @@ pub fn run(Args { dir, seeds, wait }: Args, _: &Program) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Refuses a plan that would be too large to give, with the longest that founders can say of themselves.
+pub(super) fn check_plan(plan: &View) -> Result<()> {
+    let address = SocketAddr::from(([u16::MAX; 8], u16::MAX));
+    let anchor = Some(SmolStr::from("x".repeat(ANCHOR_BYTES)));
+    check_size(&plan.founded_on(|_, member| Founder {
+        address,
+        anchor: anchor.clone(),
+        ..member.on_disk(Incarnation(u64::MAX))
+    }))
+}
+
+fn check_size(view: &View) -> Result<()> {
+    let (size, most) = (view.snapshot().len(), Directive::MAX_VIEW_BYTES);
+    ensure!(
+        size <= most,
+        "a first view has at most {most} bytes, not {size}. Give `init` fewer slots, or fewer peers \
+         and add the rest later"
+    );
+    Ok(())
+}
+
 struct Founders {
     client: Client,
+    /// The last founder that has refused a question, and why.
+    refusal: Cell<Option<String>>,
     addresses: Vec<String>,
     wait: Duration,
 }
@@ -100,8 +124,17 @@ impl Founders {
         let topic = Topic::Directive(Box::new(directive));
         match self.client.execute(Operation::InspectAt { address, topic }).await {
             Ok(Done::Report(json)) => serde_json::from_slice(&json).ok(),
+            Err(Failure::Invalid(cause) | Failure::Forbidden(cause) | Failure::TooLarge(cause)) => {
+                self.refusal.set(Some(format!("the peer at {address} refuses the order: {cause}")));
+                None
+            }
             _ => None,
         }
+    }
+
+    /// No wait would change such an answer.
+    fn check_refusals(&self) -> Result<()> {
+        self.refusal.take().map_or(Ok(()), |cause| bail!(cause))
     }
 
     /// Names are looked up each time, since a container gets its address as it starts.
@@ -135,6 +168,7 @@ impl Founders {
         let (mut most, mut grew) = (0, began);
         loop {
             let Round { waiting, bound, .. } = self.round().await;
+            self.check_refusals()?;
             if let Some((name, history)) = bound.first_key_value() {
                 bail!("{name} belongs to {history} already, so there is nothing to found");
             }
@@ -187,6 +221,7 @@ impl Founders {
             if has_majority {
                 return Ok(());
             }
+            self.check_refusals()?;
             let new = names(view, |it| {
                 waiting.get(&it.name).is_some_and(|it| refused.contains(&it.0.disk))
             });
