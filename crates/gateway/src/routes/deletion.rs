@@ -51,6 +51,15 @@ pub async fn drop_pin(gateway: &Gateway, given: Given, id: &str) -> Answer {
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 
+/// The answer to an order that ends the serving of something, with the sites that can't have heard of it.
+pub async fn closed(gateway: &Gateway, mut report: serde_json::Value) -> reply::Reply {
+    let view = gateway.view().await;
+    if let Some(sites) = view.iter().map(|it| it.unreached_sites()).find(|it| !it.is_empty()) {
+        report["unreached_sites"] = json!(sites);
+    }
+    reply::json(&report)
+}
+
 pub async fn take_down_chunk(gateway: &Gateway, given: Given, hash: Hash) -> Answer {
     let given = given.stamped()?;
     let lent = find_lent(gateway, LENT_TIMES.map(sleep));
@@ -59,7 +68,7 @@ pub async fn take_down_chunk(gateway: &Gateway, given: Given, hash: Hash) -> Ans
         other => gateway.peer.execute(other),
     };
     file::take_down_chunk(hash, execute, lent).await?;
-    Ok(reply::json(&json!({ "hash": hash, "chunks": 1 })))
+    Ok(closed(gateway, json!({ "hash": hash, "chunks": 1 })).await)
 }
 
 #[derive(Deserialize)]
@@ -88,7 +97,7 @@ pub async fn take_down_file(gateway: &Gateway, given: Given, head: &Parts, hash:
         }
     };
     let chunks = file::take_down(hash, mode, execute, |it| view.takedown_from(it), lent).await?;
-    Ok(reply::json(&json!({ "hash": hash, "chunks": chunks })))
+    Ok(closed(gateway, json!({ "hash": hash, "chunks": chunks })).await)
 }
 
 async fn find_lent(gateway: &Gateway, times: [Sleep; 2]) -> Result<file::Lent, Failure> {

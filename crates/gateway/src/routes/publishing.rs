@@ -284,7 +284,11 @@ pub async fn set(
         return Err(Error::invalid("give public or quota in the query, such as ?public=false"));
     }
     consent::of(gateway, &granted, given, revision).await?.set(name, settings).await?;
-    Ok(reply::json(&json!({ "name": name })))
+    let report = json!({ "name": name });
+    match settings.is_public {
+        Some(false) => Ok(super::deletion::closed(gateway, report).await),
+        _ => Ok(reply::json(&report)),
+    }
 }
 
 pub async fn retire(
@@ -300,7 +304,7 @@ pub async fn retire(
         .await?
         .retire(name, number)
         .await?;
-    Ok(reply::json(&json!({ "name": name, "retired": number })))
+    Ok(super::deletion::closed(gateway, json!({ "name": name, "retired": number })).await)
 }
 
 pub async fn tags(gateway: &Gateway, granted: Granted, name: &str) -> Answer {

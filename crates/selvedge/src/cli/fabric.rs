@@ -227,6 +227,27 @@ impl Session {
         self.client.view().expect("a connected client has a view")
     }
 
+    /// Reports an order that ends the serving of something, with the sites that can't have heard of it.
+    pub(crate) fn print_closed(
+        &self,
+        mut report: serde_json::Value,
+        text: impl FnOnce() -> String,
+    ) -> Result<()> {
+        let view = self.view();
+        let sites = Vec::from_iter(view.unreached_sites());
+        if !sites.is_empty() {
+            report["unreached_sites"] = sites.clone().into();
+        }
+        if !sites.is_empty() && !self.output.json {
+            eprintln!(
+                "warning: peers of {} are down or cut off. One that runs may go on serving this \
+                 until `selvedge peers` shows it up",
+                sites.join(", ")
+            );
+        }
+        self.output.print(&report, text)
+    }
+
     /// Finds something in a view. Only a confirmed view can deny it, but what an old one has is
     /// given at once, so this does not suit what may have changed since.
     pub async fn look_up<T>(&self, find: impl Fn(&Arc<View>) -> Result<T>) -> Result<T> {

@@ -247,12 +247,16 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
                 number.with_context(|| format!("name one whole version, such as {name}@1"))?;
             session.client.datasets().retire(name, number).await?;
             let report = json!({ "name": name, "retired": number });
-            session.output.print(&report, || format!("{address}: retired"))
+            session.print_closed(report, || format!("{address}: retired"))
         }),
         Action::Takedown { address, fabric, .. } => at(fabric, address, take_down),
         Action::Set { name, changes, fabric } => fabric.run(async |session| {
+            let closes = changes.private;
             let dataset = session.client.datasets().set_and_describe(&name, changes.into()).await?;
-            session.output.print(&Described(&dataset), String::new)
+            match closes {
+                true => session.print_closed(json!(Described(&dataset)), String::new),
+                false => session.output.print(&Described(&dataset), String::new),
+            }
         }),
         Action::Free { fabric } => fabric.run(async |session| {
             session.client.datasets().free().await?;
@@ -312,7 +316,7 @@ async fn take_down(session: &Session, address: &Address) -> Result<()> {
         _ => anyhow::bail!("{address} is not a file with any bytes"),
     };
     session.client.take_down(file.ban()).await?;
-    session.output.print(&json!({ "hash": file.hash() }), || format!("{address}: taken down"))
+    session.print_closed(json!({ "hash": file.hash() }), || format!("{address}: taken down"))
 }
 
 fn print_version(session: &Session, name: &str, version: &Version) -> Result<()> {
@@ -364,7 +368,7 @@ async fn versions(session: &Session, name: &str) -> Result<()> {
             by,
             files,
             size,
-            output::bytes(it.added),
+            it.counted().map_or("not counted yet".into(), output::bytes),
             tags_of(it.number).join(" "),
         ]
     });

@@ -44,6 +44,6 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
             false => session.client.take_down_file(hash, mode).await?,
         };
         let report = json!({ "hash": hash, "chunks": chunks });
-        session.output.print(&report, || format!("chunks taken down: {chunks}"))
+        session.print_closed(report, || format!("chunks taken down: {chunks}"))
     })
 }

@@ -279,6 +279,23 @@ fn a_site_that_is_cut_off_serves_the_public_versions_that_it_has_served() {
 }
 
 #[test]
+fn whoever_closes_a_version_is_told_of_the_sites_that_have_not_heard() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3", "--sites", "3"]);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/f"), "text").unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    let close = || fabric.json(&["dataset", "set", "obs", "--private"])["unreached_sites"].take();
+    assert!(close().is_null());
+    let sites = serde_json::json!([fabric.peer(2)["site"]]);
+    fabric.stop(2);
+    eventually("the view", || close() == sites);
+    let taken = fabric.json(&["dataset", "takedown", "obs@1/f", "--for-good"]);
+    assert_eq!(taken["unreached_sites"], sites);
+    let said = fabric.run(&["dataset", "retire", "obs@1"]).stderr;
+    assert!(String::from_utf8(said).unwrap().contains(sites[0].as_str().unwrap()));
+}
+
+#[test]
 fn a_gateway_that_wakes_with_no_line_serves_nothing_that_it_has_not_checked() {
     let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3", "--sites", "3"]);
     fs::create_dir(fabric.path("tree")).unwrap();
