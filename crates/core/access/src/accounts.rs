@@ -45,11 +45,13 @@ fn catalog_of(view: &View, pin: PinId) -> Option<&RoleId> {
 }
 
 impl Account {
-    /// The share of one of its `holders` in what it costs to give `pin` to a chunk that `has` others.
-    pub fn of_chunk(view: &View, pin: PinId, has: &Pins, bytes: u32, holders: usize) -> Costs {
-        let is_carried = catalog_of(view, pin)
-            .is_some_and(|own| has.listed().iter().any(|&it| catalog_of(view, it) == Some(own)));
-        let share = (u64::from(bytes) + CHUNK_BYTES).div_ceil(holders.max(1) as u64) as i64;
+    /// So many of so many `shares` of what it costs to give `pin` to a chunk that `has` others.
+    pub fn of_chunk(view: &View, pin: PinId, has: &Pins, bytes: u32, shares: (u8, u8)) -> Costs {
+        let is_carried = catalog_of(view, pin).is_some_and(|own| {
+            has.listed().iter().any(|&it| it != pin && catalog_of(view, it) == Some(own))
+        });
+        let whole = u64::from(bytes) + CHUNK_BYTES;
+        let share = (whole * u64::from(shares.0)).div_ceil(shares.1.max(1).into()) as i64;
         vec![(if is_carried { Account::Carried(pin) } else { Account::Pin(pin) }, share)]
     }
 

@@ -37,6 +37,8 @@ struct Purse<T> {
     usage: Usage,
     /// What those who waited for the answer of this moment are told, if it did not cover them.
     refusal: Option<(Time, Refusal)>,
+    /// Whether the last answer was that the quota has too little left.
+    is_short: bool,
     due: Time,
 }
 
@@ -59,10 +61,12 @@ impl<T> Purse<T> {
         costs.into_iter().for_each(|(it, bytes)| *self.credit.entry(it).or_default() += bytes);
     }
 
-    /// Pays its debts, and asks for what is wanted. If nothing is, it gives all back.
+    /// Pays its debts, and asks for what is wanted. If nothing is, it gives all back, and after a
+    /// shortage all that is not wanted.
     fn draw(&mut self, cx: &Cx, view: &View) -> Draw {
         let is_idle = self.waiting.is_empty();
-        let settled = self.credit.extract_if(.., |_, credit| is_idle || *credit < 0);
+        let is_spare = |it: &Account| is_idle || self.is_short && !self.wanted.contains_key(it);
+        let settled = self.credit.extract_if(.., |it, credit| is_spare(it) || *credit < 0);
         let owed = settled.filter(|it| it.1 != 0).map(|(it, credit)| (it, -credit)).collect();
         let lacking = |(it, cost): (Account, i64)| (it, cost - self.credit.get(&it).unwrap_or(&0));
         let wanted = core::mem::take(&mut self.wanted).into_iter().map(lacking);
@@ -82,8 +86,8 @@ impl<T> Meter<T> {
     fn purse(&mut self, now: Time, id: TokenId) -> &mut Purse<T> {
         self.due = self.due.min(now + IDLE);
         self.purses.entry(id).or_insert_with(|| {
-            let (credit, waiting, wanted, drawing, usage, refusal) = Default::default();
-            Purse { credit, waiting, wanted, drawing, usage, refusal, due: now + IDLE }
+            let (credit, waiting, wanted, drawing, usage, refusal, is_short) = Default::default();
+            Purse { credit, waiting, wanted, drawing, usage, refusal, is_short, due: now + IDLE }
         })
     }
 
@@ -166,7 +170,9 @@ impl<T> Meter<T> {
                 let is_final =
                     usage.total(view, cx.wall_ms) >= usage.sum(|it| !draw.relief.covers(it));
                 purse.usage = usage;
-                shortage.filter(|_| is_final).map(Refusal::Denied)
+                // And give back the credit that other accounts have.
+                let was_short = core::mem::replace(&mut purse.is_short, shortage.is_some());
+                shortage.filter(|_| is_final && was_short).map(Refusal::Denied)
             }
             Err(CallError::Role(_)) => Some(Refusal::CatchingUp),
             Err(error) => {

@@ -261,8 +261,8 @@ impl DataPlane {
             }
             RequestKind::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, store, caller, hash)),
-            RequestKind::Put { hash, pin, fence, has_body } => {
-                let put = Put { hash, pin, fence, body: has_body.then_some(body) };
+            RequestKind::Put { hash, pin, fence, has_body, unpaid } => {
+                let put = Put { hash, pin, fence, body: has_body.then_some(body), unpaid };
                 (hash, serving.put(cx, store, caller, put))
             }
             RequestKind::Rotten(hash) => {

@@ -54,6 +54,7 @@ fn a_forwarder_does_not_lend_its_access_to_a_caller() {
         pin: Default::default(),
         fence: None,
         has_body: true,
+        unpaid: None,
     });
     let head = Frame::new(Sender::default(), &request, Bytes::new()).head;
     let to = Endpoint::Peer(([127, 0, 0, 1], 7001).into());

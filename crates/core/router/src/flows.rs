@@ -57,7 +57,8 @@ impl Flows {
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let part = |offset| (answer.op.0, peer, offset);
-        if matches!(answer.response, Response::Stored | Response::Refused(_)) {
+        if matches!(answer.response, Response::Stored | Response::Shared(_) | Response::Refused(_))
+        {
             self.laggards.on_answer(now, peer, answer.op.0);
         }
         if !self.down.is_small(size) || matches!(answer.response, Response::Part { .. }) {
@@ -82,7 +83,9 @@ impl Flows {
                 self.down.on_arrived(now, part(offset), Arrival::Part);
             }
             Response::Received { offset } => self.up.on_arrived(now, part(offset), Arrival::Part),
-            Response::Stored => self.up.on_arrived(now, part(0), Arrival::Part),
+            Response::Stored | Response::Shared(_) => {
+                self.up.on_arrived(now, part(0), Arrival::Part)
+            }
             _ => [&mut self.down, &mut self.up]
                 .into_iter()
                 .for_each(|it| it.cancel(answer.op.0, peer)),

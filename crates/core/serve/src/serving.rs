@@ -30,6 +30,8 @@ struct Ticket {
     fence: Option<Fence>,
     /// A read's place in the disk's queue.
     place: Option<Place>,
+    /// Into how many shares a write's cost was cut, if a token has paid one.
+    shares: Option<u8>,
 }
 
 /// A request to store a chunk.
@@ -42,6 +44,8 @@ pub struct Put {
     pub fence: Option<Fence>,
     /// `None` when the caller only asks the holder to acknowledge the chunk again.
     pub body: Option<Bytes>,
+    /// The shares of its cost that no holder has charged, of so many.
+    pub unpaid: Option<(u8, u8)>,
 }
 
 /// A holder's side of chunk requests.
@@ -110,7 +114,14 @@ impl Serving {
             Presence::Held => {
                 caller.check_uplink(cx)?;
                 let place = Some(self.reads.join(cx.now));
-                let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place })?;
+                let ticket = self.ticket(Ticket {
+                    caller,
+                    hash,
+                    pin: None,
+                    fence: None,
+                    place,
+                    shares: None,
+                })?;
                 store.chunks.read(cx, hash, ticket);
                 Ok(())
             }
@@ -157,7 +168,7 @@ impl Serving {
         cx: &mut Cx,
         store: &mut LocalStore,
         caller: Caller,
-        Put { hash, pin, fence, body }: Put,
+        Put { hash, pin, fence, body, unpaid }: Put,
     ) -> Result<(), Refusal> {
         let slot = slot_of(store, &hash);
         may_ack(cx, store, slot, fence.as_ref())?;
@@ -188,9 +199,12 @@ impl Serving {
             None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
             Some(_) => {}
         }
+        let mut shares = None;
         if let Some(payer) = store.payer(caller) {
-            let costs = store.cost_of_put(cx, &hash, pin, body.as_ref());
-            let kind = RequestKind::Put { hash, pin, fence: None, has_body: body.is_some() };
+            let (costs, of) = store.cost_of_put(cx, &hash, pin, body.as_ref(), unpaid);
+            shares = (!costs.is_empty()).then_some(if unpaid.is_some() { 1 } else { of });
+            let kind =
+                RequestKind::Put { hash, pin, fence: None, has_body: body.is_some(), unpaid };
             // A catalog must be able to carry what a token has published.
             if fence.is_some() {
                 store.meter.charge(cx.now, payer, costs);
@@ -200,8 +214,11 @@ impl Serving {
                 return Ok(());
             }
         }
+        // The writer waits to hear this from every holder, but for the disks of only a quorum.
+        shares.into_iter().for_each(|it| caller.answer(cx, ViewVersion(0), Response::Charged(it)));
         fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
-        let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;
+        let ticket =
+            self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None, shares })?;
         match body {
             Some(body) => {
                 let result = store.chunks.put(cx, hash, pin, body, ticket);
@@ -225,7 +242,14 @@ impl Serving {
         hash: Hash,
     ) -> Result<(), Refusal> {
         may_ack(cx, store, slot_of(store, &hash), None)?;
-        let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place: None })?;
+        let ticket = self.ticket(Ticket {
+            caller,
+            hash,
+            pin: None,
+            fence: None,
+            place: None,
+            shares: None,
+        })?;
         store.chunks.take_down(cx, hash, ticket).inspect_err(|_| drop(self.tickets.remove(&ticket)))
     }
 
@@ -238,7 +262,8 @@ impl Serving {
         ticket: u64,
         ok: bool,
     ) -> Option<(Hash, PinId)> {
-        let Ticket { caller, hash, pin, fence, .. } = self.tickets.remove(&ticket)?;
+        let Ticket { caller, hash, pin, fence, shares, .. } = self.tickets.remove(&ticket)?;
+        let stored = shares.map_or(Response::Stored, Response::Shared);
         let (slot, epoch) = (slot_of(store, &hash), epoch_of(store, &hash));
         let ok = ok && !(pin.is_some() && is_given_up(cx, store) || store.holds_alone(cx, slot));
         let chunk = pin.map(|pin| Pinned { hash, pin });
@@ -249,10 +274,10 @@ impl Serving {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
             (Ok(()), None) if ok => {
                 let instead = chunk.and_then(|chunk| chunk.check_stored(store).err());
-                caller.answer(cx, epoch, instead.unwrap_or(Response::Stored));
+                caller.answer(cx, epoch, instead.unwrap_or(stored));
             }
             (Ok(()), Some(fence)) if ok => {
-                let answer = Answer { op: caller.op, epoch, response: Response::Stored };
+                let answer = Answer { op: caller.op, epoch, response: stored };
                 let mut gated = Gated::new(cx, store.replicas.journal().last(), caller.to, &answer);
                 gated.write = chunk.map(|chunk| Box::new((caller, chunk, epoch)));
                 if cx.probe.marks {

@@ -217,6 +217,14 @@ fn a_quota_counts_all_of_a_chunk_while_one_of_its_holders_is_down() {
 }
 
 #[test]
+fn a_quota_counts_all_of_a_chunk_that_a_holder_misses_before_it_is_marked_down() {
+    let (fabric, _) = start();
+    plant(&fabric, 6_000_000);
+    fabric.signal(2, "KILL");
+    assert_refused(&mut as_weather(&fabric, "dataset publish weather-eu tree"), "quota of 5000000");
+}
+
+#[test]
 fn neither_a_restart_nor_a_restore_brings_a_revoked_token_back() {
     let (mut fabric, weather) = start();
     let kept = fabric.json(&["token", "create", "kept", "--read=*"])["token"].take();

@@ -93,7 +93,7 @@ impl Acks {
             }
         } else if (is_storing || is_checking) && envelope.protocol == Protocol::Answer {
             match envelope.message() {
-                Ok(Answer { op, epoch, response: Response::Stored }) => {
+                Ok(Answer { op, epoch, response: Response::Stored | Response::Shared(_) }) => {
                     self.receipts.stored(op, (from, epoch));
                 }
                 Ok(Answer { response: Response::Chunk | Response::Hot { .. }, .. })
@@ -218,13 +218,13 @@ impl Acks {
             }
         } else if envelope.protocol == Protocol::Answer
             && let Ok(Answer { op, epoch, response }) = envelope.message()
-            && !matches!(response, Response::Received { .. })
+            && !matches!(response, Response::Received { .. } | Response::Charged(_))
         {
             if let Response::Progress { progress, .. } = response {
                 self.progress.push((op, epoch, progress));
             }
             match (self.open.remove(&(asker(send.to), op)), response) {
-                (Some(Question::Put(hash, body, pin)), Response::Stored)
+                (Some(Question::Put(hash, body, pin)), Response::Stored | Response::Shared(_))
                     if !(pin.is_some_and(is_dropped)
                         || disk.has_synced(&body)
                         || has_rotted(&body)) =>

@@ -25,16 +25,27 @@ impl LocalStore {
         if let Access::Named(id) = caller.access { Some(id) } else { None }
     }
 
-    /// This holder's share of what it costs to give `pin` to a chunk, which may come as `body`.
-    pub fn cost_of_put(&self, cx: &Cx, hash: &Hash, pin: PinId, body: Option<&Bytes>) -> Costs {
+    /// This holder's share of what it costs to give `pin` to a chunk, which may come as `body`,
+    /// or else the shares that are `unpaid`. The number says how many shares there are.
+    pub fn cost_of_put(
+        &self,
+        cx: &Cx,
+        hash: &Hash,
+        pin: PinId,
+        body: Option<&Bytes>,
+        unpaid: Option<(u8, u8)>,
+    ) -> (Costs, u8) {
         let (store, none) = (self.chunks.store(), Pins::none());
         let has = store.pins(hash).ok().flatten().unwrap_or(&none);
         let bytes = body.map(|it| cx.probe.size_of(it)).or_else(|| store.size(hash).ok()?);
         // Repair is free, so those that are up pay for those that are down.
         let holders = self.view.slot(hash.slot(self.view.slot_count())).up.len();
-        match has.covers(&pin.into()) {
-            true => Costs::new(),
-            false => Account::of_chunk(&self.view, pin, has, bytes.unwrap_or(0), holders),
+        // No client's word lowers the share of a holder that has yet to store it.
+        let unpaid = unpaid.filter(|_| has.covers(&pin.into()));
+        let share = unpaid.unwrap_or((1, holders as u8));
+        match has.covers(&pin.into()) && unpaid.is_none() {
+            true => (Costs::new(), share.1),
+            false => (Account::of_chunk(&self.view, pin, has, bytes.unwrap_or(0), share), share.1),
         }
     }
 

@@ -50,7 +50,13 @@ fn only_delivery(mesh: &mut Mesh, at: usize) -> Delivery {
 }
 
 fn put() -> RequestKind {
-    RequestKind::Put { hash: Hash::of(b""), pin: Default::default(), fence: None, has_body: true }
+    RequestKind::Put {
+        hash: Hash::of(b""),
+        pin: Default::default(),
+        fence: None,
+        has_body: true,
+        unpaid: None,
+    }
 }
 
 #[test]

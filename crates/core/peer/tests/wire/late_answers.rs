@@ -62,7 +62,8 @@ fn a_write_is_not_acknowledged_if_its_chunk_was_deleted_while_it_waited() {
     for (area, fence) in [(Area::Roles, Some(fence)), (Area::Chunks, None)] {
         let after = |order: &dyn Fn(PinId) -> Option<Order>| {
             let (mut fabric, pin) = with_a_pin();
-            let kind = RequestKind::Put { hash, pin, fence: fence.clone(), has_body: true };
+            let kind =
+                RequestKind::Put { hash, pin, fence: fence.clone(), has_body: true, unpaid: None };
             answer(&mut fabric, area, kind, order(pin))
         };
         assert_eq!(after(&|_| None), Response::Stored);

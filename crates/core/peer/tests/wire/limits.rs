@@ -56,6 +56,7 @@ fn a_request_past_a_limit_is_neither_kept_nor_passed_on() {
         pin: PinId::PERMANENT,
         fence: None,
         has_body: true,
+        unpaid: None,
     };
     let requests = [
         request(RequestKind::Gather { invocation: named, id: None }, 0),
@@ -132,7 +133,8 @@ fn a_reader_that_names_impossible_records_leaves_no_trace() {
 fn is_received(fabric: &mut Fabric, op: u64, part: usize) -> bool {
     const PART: usize = MAX_CHUNK_BYTES / 4;
     let hash = Hash::of(&op.to_le_bytes());
-    let kind = RequestKind::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true };
+    let kind =
+        RequestKind::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true, unpaid: None };
     let (offset, total) = ((part * PART) as u32, MAX_CHUNK_BYTES as u32);
     let portion = Portion::Write(WritePart { offset, total, spread: false, resumes: None });
     let request = Request { priority: u16::MAX, portion, ..Request::new(OpId(op), kind) };

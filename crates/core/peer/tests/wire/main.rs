@@ -139,12 +139,19 @@ fn temptations() -> impl Iterator<Item = Frame> {
     let gather = |id| RequestKind::Gather { invocation: invocation.clone(), id: Some(id) };
     let packet = CallId::Message { from: from.clone(), seq: 1, backlog: Default::default() };
     let kinds = [
-        RequestKind::Put { hash, pin: Default::default(), fence: None, has_body: true },
+        RequestKind::Put {
+            hash,
+            pin: Default::default(),
+            fence: None,
+            has_body: true,
+            unpaid: None,
+        },
         RequestKind::Put {
             hash,
             pin: Default::default(),
             fence: Some(from.clone()),
             has_body: true,
+            unpaid: None,
         },
         call(CallId::Key("key".into())),
         call(packet.clone()),

@@ -7,6 +7,7 @@ use selvedge_peer::Input;
 use selvedge_role::{
     Call, CallError, Caller, Context, Control, Flow, Map, Registry, Result, role, stored,
 };
+use selvedge_types::disk::Area;
 use selvedge_types::net::{Access, Frame, Lane, Protocol, Sender};
 use selvedge_types::operation::{Failure, Operation, Order, Outcome, RoleError, Topic};
 use selvedge_types::request::{CallId, Request, RequestKind};
@@ -220,6 +221,22 @@ fn chunks_count_against_a_quota_through_a_failover_until_their_pin_is_dropped() 
         let pin = user.call(fabric, Book::at("own-1").pin()).unwrap();
         let again = user.until_full(fabric, put(pin, 0));
         assert!((12..=13).contains(&again), "{again}");
+    }
+}
+
+#[test]
+fn a_chunk_counts_once_though_a_holder_that_is_marked_up_misses_it() {
+    for (seed, gateway) in (0..12).zip([None, Some(1)].into_iter().cycle()) {
+        let fabric = &mut running(seed);
+        let user = User(create(fabric, "t", None), gateway);
+        let pin = user.call(fabric, Book::at("own-1").pin()).unwrap();
+        match seed % 3 {
+            0 => fabric.stalled = Some((2, Area::Chunks)),
+            1 => fabric.peers[2] = None,
+            _ => {}
+        }
+        let done = user.until_full(fabric, |n| Operation::put(vec![n as u8; 10_000].into(), pin));
+        assert!((35..=39).contains(&done), "seed {seed}: {done}");
     }
 }
 

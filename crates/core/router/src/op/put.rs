@@ -4,7 +4,7 @@
 //! Where bytes are dear, the writer first asks who lacks the chunk, and sends one copy to a holder
 //! that spreads it. The holders then acknowledge it like a chunk that they had already.
 
-use super::{Heard, Run};
+use super::{Heard, Run, bill::Bill};
 use arrayvec::ArrayVec;
 use selvedge_types::file::{FIRST_WINDOW, PART_BYTES};
 use selvedge_types::operation::{Done, Failure, Outcome};
@@ -60,6 +60,7 @@ pub(crate) struct Put {
     refusers: Holders,
     /// Whether a quorum has it, and only the last copy is still being sent.
     is_stored: bool,
+    pub bill: Bill,
 }
 
 impl Put {
@@ -75,6 +76,7 @@ impl Put {
             needy,
             refusers: Holders::new(),
             is_stored: false,
+            bill: Bill::default(),
         }
     }
 
@@ -122,8 +124,14 @@ impl Put {
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
         let stored = |peer| run.acked(peer, config.epoch).is_some();
-        self.is_stored |= self.is_enough(run, &config, stored)
-            || (run.cx.bug("router-quorum-of-one") && config.members().any(stored));
+        let is_enough = self.is_enough(run, &config, stored);
+        if !self.bill.holders.is_empty()
+            || is_enough && !self.is_stored && self.bill.unpaid().is_some()
+        {
+            return self.pay(run, &config);
+        }
+        self.is_stored |=
+            is_enough || (run.cx.bug("router-quorum-of-one") && config.members().any(stored));
         if self.is_stored {
             let is_direct = matches!(self.plan, Plan::Direct { .. });
             run.settled = Some(Ok(Done::Stored(self.hash)));
@@ -151,6 +159,27 @@ impl Put {
             self.send(run, &config);
         }
         None
+    }
+
+    /// Ends a write that a quorum has, once its token has paid for all of it.
+    fn pay(&mut self, run: &mut Run, config: &SlotConfig) -> Option<Outcome> {
+        let Some(unpaid) = self.bill.unpaid() else { return Some(Ok(Done::Stored(self.hash))) };
+        if self.bill.holders.is_empty() {
+            let is_coming =
+                self.send(run, config) || config.up.iter().any(|&it| run.is_awaited(it));
+            if is_coming {
+                return None;
+            }
+            let holders = config.members().filter(|&it| run.acked(it, config.epoch).is_some());
+            self.bill.holders = holders.take(self.bill.holders.capacity()).collect();
+        }
+        self.bill.collect(run, config, &self.needy, self.request(false, Some(unpaid)));
+        None
+    }
+
+    fn request(&self, has_body: bool, unpaid: Option<(u8, u8)>) -> RequestKind {
+        let (hash, pin, fence) = (self.hash, self.pin, self.fence.clone());
+        RequestKind::Put { hash, pin, fence, has_body, unpaid }
     }
 
     /// A role's pin needs no second host, since freeing the room for one may depend on it.
@@ -294,12 +323,7 @@ impl Put {
             if is_needy && !has_body && !has_acked || self.may_skip(run, config, peer) {
                 continue;
             }
-            let kind = || RequestKind::Put {
-                hash: self.hash,
-                pin: self.pin,
-                fence: self.fence.clone(),
-                has_body,
-            };
+            let kind = || self.request(has_body, None);
             let spread = self.plan == Plan::Through(peer);
             if !(self.is_stored && heard.is_some()) && run.may_ask(peer, config.epoch) {
                 if has_body {
