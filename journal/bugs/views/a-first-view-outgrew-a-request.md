@@ -7,4 +7,6 @@ No test founded anything near that size: `up`, `run` and the simulator write the
 
 **The mend.** The view is counted apart from the rest of its request, and may take 4 MiB, which a client's link carries. `found` checks that before it records an order, and names the limit.
 
-**What is left.** A plan with more than about 690,000 slots passes `init`, and is refused only by `found`. The mend has founded three peers, and not yet 4,000.
+**Later.** A plan with more than about 690,000 slots passed `init`. That now makes the same check, with the longest address and name that each founder could bring. And `found` ends at once with the cause if a peer refuses it.
+
+**What is left.** The mend has founded three peers, and not yet 4,000.

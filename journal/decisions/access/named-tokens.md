@@ -77,4 +77,4 @@ The design was set aside for a release, and then fitted to stamps, audits and hi
 A version records its publisher, and a walk carries each version at that token's cost. The name is kept in 80 bytes inline, so that `Version` stays `Copy`.
 
 An outside check stored 12 MB under a quota of 10 MB with the stock client, while one of three peers was dead. Each holder paid a third, and repair brought the last copy for free.
-A chunk's cost is now shared by the holders that are up. A holder that is slow, or dead and not yet marked, still leaves its third uncounted until the next walk. For each to pay half would refuse every token at two thirds of its quota.
+A chunk's cost is now shared by the holders that are up. [One that is slow, or dead and not yet marked](../../bugs/checks/a-missed-share-of-a-quota.md), is paid for by another.

@@ -27,3 +27,17 @@ A gap of over 4 s between two looks, by either clock, ends the standing of all v
 - Private datasets, `latest` and lists of versions give errors, as before. So does a version that this gateway has not served since it started, even if another at its site has.
 
 **Test.** `a_site_that_is_cut_off_serves_the_public_versions_that_it_has_served`, which also closes one dataset and retires another before the cut, with no read to tell the gateway.
+
+## Telling whoever closes a version
+
+Serving through a cut and closing at once can't both hold at that gateway, since nothing reaches it.
+
+| Option | Verdict |
+|---|---|
+| A lease, after which the gateway gives 503 | It ends the service in just the long cuts that it is for |
+| The order waits for every gateway | One dead peer would hold up every `--keep` |
+| The order acts at once, and its answer names the sites with a peer that is marked down | Chosen |
+
+`retire`, `set --private` and takedowns give `unreached_sites`, or a warning in text, and `peers` shows when those are up again. A cut that no view shows yet is not named, and a publication that retires or closes says nothing.
+
+**A commit still keeps its parent's taken-down files.** They are not served. To refuse would stop every later commit to that dataset for a file that it does not touch, and finding one would cost the whole tree.
