@@ -31,15 +31,18 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Cold reads and syncs](decisions/disks/disk-scheduling.md)
 - [Faster refills](decisions/disks/faster-refills.md)
 - [Fetching many files](decisions/disks/fetching-many-files.md)
+- [Fetching on a miss](decisions/disks/fetching-on-a-miss.md)
 - [Hot reads of datasets](decisions/disks/hot-reads-of-datasets.md)
 - [The index goes on the disk, in sorted runs](decisions/disks/index-on-disk.md)
 - [Large stores](decisions/disks/large-stores.md)
 - [Mirrors](decisions/disks/mirrors.md)
 - [One copy or three](decisions/disks/one-copy-or-three.md)
 - [Three wrong assumptions about real disks](decisions/disks/real-disks.md)
+- [Keys for S3](decisions/disks/s3-keys.md)
 - [A site fetches a chunk once](decisions/disks/site-cache.md)
 - [A file's takedown destroyed other files](decisions/disks/takedown-spares-shared-parts.md)
 - [Telling an unmounted volume from a wiped disk](decisions/disks/unmounted-volume.md)
+- [Watches](decisions/disks/watches.md)
 
 ### Network
 
@@ -82,6 +85,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A chunk with no good copy was forgotten](decisions/placement/lost-chunks.md)
 - [Moves take what is spare](decisions/placement/moves-take-what-is-spare.md)
 - [Placement: capped rendezvous hashing without scoring every pair](decisions/placement/placement.md)
+- [Regions](decisions/placement/regions.md)
 - [Replacing holders that can't write, and taking back those that return](decisions/placement/replacing-holders.md)
 - [Vanished segments read as absent](decisions/placement/segments-have-markers.md)
 - [Sites and hosts come before shares](decisions/placement/sites-before-shares.md)
@@ -111,6 +115,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A step takes its input, and a replay that differs parks](decisions/roles/steps-take-their-input.md)
 - [Stored types carry other builds' fields themselves](decisions/roles/stored-types.md)
 - [Values that read back as they were stored](decisions/roles/stored-values.md)
+- [Switching to a new release](decisions/roles/switching-releases.md)
 - [A turn that would lose a newer build's field waits](decisions/roles/turns-that-would-lose-fields-wait.md)
 
 ### Tools
@@ -129,6 +134,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The live page and the timeline](decisions/tools/operators-pages.md)
 - [Quick builds](decisions/tools/quick-builds.md)
 - [The simulator](decisions/tools/simulator.md)
+- [Saying where a request waited](decisions/tools/slow-requests.md)
 - [Steady CI](decisions/tools/steady-ci.md)
 - [Work that was set aside](decisions/tools/work-that-was-set-aside.md)
 
@@ -271,6 +277,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Checks
 
 - [A test killed a founder before its admission](bugs/checks/a-founder-was-killed-before-its-admission.md)
+- [A holder that missed a chunk cost a quota nothing](bugs/checks/a-missed-share-of-a-quota.md)
 - [A probation outlasted the simulator's audit](bugs/checks/a-probation-outlasted-the-audit.md)
 - [A repeated write awaited no receipt from a holder that had returned](bugs/checks/a-repeated-write-awaited-no-receipt.md)
 - [A test lent its clock to every thread](bugs/checks/a-test-lent-its-clock-to-all-threads.md)
@@ -361,6 +368,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A swapped folder was published empty](bugs/datasets/a-swapped-folder-was-published-empty.md)
 - [A token holder renewed the strangers' copy in a cache](bugs/datasets/a-token-holder-renewed-a-strangers-copy.md)
 - [A version was no tree that had existed](bugs/datasets/a-version-was-no-tree-that-existed.md)
+- [A guess was shown as a version's added bytes](bugs/datasets/added-bytes-were-a-guess.md)
 - [All text was called UTF-8](bugs/datasets/all-text-was-called-utf-8.md)
 - [An empty or unchanged tree retired a dataset's history](bugs/datasets/an-empty-tree-retired-everything.md)
 - [Caches kept taken-down chunks for a year](bugs/datasets/caches-kept-chunks-for-a-year.md)
@@ -368,6 +376,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Commands denied changes that they had made](bugs/datasets/commands-denied-their-changes.md)
 - [A commit acted long after its publisher had gone](bugs/datasets/commit-outlasted-its-publisher.md)
 - [The catalog believed any commit](bugs/datasets/commit-was-believed.md)
+- [Crawlers under other names, and behind caches](bugs/datasets/crawlers-under-other-names.md)
 - [A path's date did not rise with its bytes](bugs/datasets/dates-did-not-rise.md)
 - [A fast clock left a dataset's dates in the future](bugs/datasets/dates-stayed-in-the-future.md)
 - [A fetch changed what it had not judged](bugs/datasets/fetch-changed-what-it-had-not-judged.md)
@@ -490,6 +499,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Under an emulator, nothing said what was missing](bugs/network/emulators-lack-socket-options.md)
 - [A client gave up while its first view arrived](bugs/network/first-view-on-a-slow-line.md)
 - [Handshakes silenced a returning site](bugs/network/handshakes-silenced-a-returning-site.md)
+- [Idle peers of a full machine seemed prompt](bugs/network/idle-peers-of-a-full-machine-seemed-prompt.md)
 - [A peer flapped where large packets vanish](bugs/network/large-packets-vanished.md)
 - [A link stayed on throttled UDP](bugs/network/link-stayed-on-throttled-udp.md)
 - [One lost keepalive broke a link](bugs/network/lost-keepalive-broke-a-link.md)
@@ -706,7 +716,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A copy on another port ended its running original](bugs/views/a-copy-on-another-port-ended-its-original.md)
 - [A crashed site was outwaited](bugs/views/a-crashed-site-was-outwaited.md)
+- [A damaged start shut an intact copy out](bugs/views/a-damaged-start-shut-an-intact-copy-out.md)
 - [A dead proposer plans nothing](bugs/views/a-dead-proposer-plans-nothing.md)
+- [A drain gave up a site too soon](bugs/views/a-drain-gave-up-a-site-too-soon.md)
 - [A first view outgrew a request](bugs/views/a-first-view-outgrew-a-request.md)
 - [A leaver left before its view was stored](bugs/views/a-leaver-left-before-its-view-was-stored.md)
 - [A minority went on acting](bugs/views/a-minority-went-on-acting.md)
