@@ -362,8 +362,8 @@ fn steady_small_frames_pass_the_trunk_by_only_while_it_is_lossless() {
     let witness = || RequestKind::Witness("kind/name".parse().unwrap());
     assert!((0..8).all(|_| !is_direct(&mut mesh, witness())));
     mesh.is_lossless = true;
-    let ways: Vec<_> = (0..7).map(|_| is_direct(&mut mesh, witness())).collect();
-    assert_eq!(ways, [false, false, false, false, false, true, true]);
+    let ways: Vec<_> = (0..9).map(|_| is_direct(&mut mesh, witness())).collect();
+    assert_eq!(ways, [false, false, false, false, false, false, false, true, true]);
     assert!(!is_direct(&mut mesh, RequestKind::Get(Hash::of(b""))));
     mesh.is_lossless = false;
     mesh.run(10_000);
