@@ -9,8 +9,9 @@ use selvedge_types::token::TokenId;
 use selvedge_types::{Duration, PeerId, Table, Time, ViewVersion};
 use selvedge_view::View;
 
-/// By this time after an admission, nearly every member has a view with its key.
-const SPREAD: Duration = Duration::from_secs(2);
+/// By this time after one member has adopted an admission, nearly all have a view with its key. A
+/// datagram that comes sooner is repeated like a lost one.
+const SPREAD: Duration = Duration::from_millis(300);
 /// For how long a client keeps to links after a member has rebuffed it.
 const REBUFFED_FOR: Duration = Duration::from_secs(2);
 

@@ -1,6 +1,7 @@
 //! Keeps new links within [their budget](crate::remote::Dials).
 
 use super::{Notice, Paths};
+use crate::message::is_write;
 use selvedge_types::net::Protocol;
 use selvedge_types::{Cx, PeerId};
 use selvedge_view::View;
@@ -40,7 +41,9 @@ impl Paths {
             let is_control = send.frame.open().is_ok_and(|it| {
                 matches!(it.protocol, Protocol::Detector | Protocol::Membership | Protocol::Follow)
             });
-            let is_free = is_open || is_control || self.dials.has_begun(now, peer);
+            // A write needs the very holders that it names, where a read can turn to another.
+            let is_free =
+                is_open || is_control || is_write(&send.frame) || self.dials.has_begun(now, peer);
             if is_free || !remotes.is_late(now, &view, peer) {
                 cx.out.sends.extend(self.dials.release(now, peer).into_iter().chain([send]));
             } else if self.dials.hold(now, peer, send) {

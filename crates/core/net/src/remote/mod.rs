@@ -149,9 +149,10 @@ impl Remotes {
     /// The delay of the later end of an exchange with `peer`.
     pub fn delay(&self, now: Time, view: &View, peer: PeerId) -> Duration {
         let site = view.member(peer).map(|it| it.site);
-        // A site that comes back makes its hosts late before any frame can show that.
-        let is_starting = self.is_large
-            && [site, self.home].into_iter().flatten().any(|it| self.starting.covers(now, it));
+        // A site that comes back makes its hosts late before any frame can show that. It ceases to
+        // count so for one remote after another, or all that was put off would come at once.
+        let is_spared = |site| self.starting.spares(now, site, peer.0.into());
+        let is_starting = self.is_large && [site, self.home].into_iter().flatten().any(is_spared);
         let least = self.own(now).max(2 * LATE * is_starting.into());
         let site = site.and_then(|site| self.sites.get(&site));
         let others = self.peers.get(&peer).into_iter().chain(site);

@@ -10,7 +10,7 @@ use selvedge_view::View;
 /// For how long a site is spared after each view that brings back one of its peers.
 const WARM_UP: Duration = Duration::from_secs(5);
 
-/// Over this long after that, a site of a large fabric takes its duties back one by one.
+/// A site of a large fabric takes its duties back one by one, over this long from halfway through that.
 const RAMP: Duration = Duration::from_secs(10);
 
 /// The sites most of whose peers have just come back, or have yet to.
@@ -42,14 +42,15 @@ impl SlowStart {
             let lead: i32 = members.map(|member| if member.settled { 1 } else { -1 }).sum();
             if lead < 0 {
                 self.sites.retain(|&(other, _)| other != site);
-                self.sites.push((site, now + WARM_UP));
+                self.sites
+                    .push((site, now + if self.ramp.is_zero() { WARM_UP } else { WARM_UP / 2 }));
             }
         }
     }
 
-    /// Whether `site` is to be spared.
+    /// Whether `site` is still spared anything.
     pub fn covers(&self, now: Time, site: SiteId) -> bool {
-        self.sites.iter().any(|&(other, until)| other == site && now < until)
+        self.sites.iter().any(|&(other, until)| other == site && now < until + self.ramp)
     }
 
     /// Whether it is still spared the duty with this number, such as one chunk or one trunk.
