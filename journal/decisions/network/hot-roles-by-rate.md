@@ -62,7 +62,9 @@ Each row is that scenario, or `hot-owner.toml`, with the mends above it.
 
 The new p99 at 0.1 is the surge's two seconds, and is about 85 ms after them. **The rig does not show the collapse.** On loopback the sender pays for a packet, and 40 busy callers are the case that the old rule handled.
 
-## What stands in the way
+## What stood in the way
+
+[Gatherers have since moved near their callers,](gatherers-near-their-callers.md) and that page takes up each of these.
 
 - **A cold start.** Each client's first call goes straight to the owner. The worst second's p99 is 2.3 to 2.9 s in this model, whose waits are three times too long.
 - **The owner's death** fails nothing, but writes wait 5.7 s. The view that marks it down takes 5.1 s of that, and the next owner 0.5 s. Reads go on within about a second.

@@ -18,6 +18,8 @@ const RECOVERY: Duration = Duration::from_secs(4);
 #[derive(Clone, Default)]
 pub(crate) struct LocalHealth {
     lag: Duration,
+    /// The lag that the last two timers showed by themselves.
+    latest: Duration,
     /// When the last timer fired, and how late.
     last: (Time, Duration),
 }
@@ -28,7 +30,8 @@ impl LocalHealth {
         let (then, was_late) = core::mem::replace(&mut self.last, (now, late));
         let left = RECOVERY.saturating_sub(now - then).as_millis() as u32;
         let worn = self.lag * left / RECOVERY.as_millis() as u32;
-        self.lag = late.min(was_late).saturating_sub(USUAL).min(MOST).max(worn);
+        self.latest = late.min(was_late).saturating_sub(USUAL).min(MOST);
+        self.lag = self.latest.max(worn);
     }
 
     /// What that adds to an exchange, which takes up to eight hops with its handshakes.
@@ -38,6 +41,11 @@ impl LocalHealth {
 
     pub fn is_starved(&self) -> bool {
         self.lag > STARVED
+    }
+
+    /// Whether it is starved at this moment.
+    pub fn is_starving(&self) -> bool {
+        self.latest > STARVED
     }
 
     /// How long a message may wait for the CPU at each hop.

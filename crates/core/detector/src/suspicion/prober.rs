@@ -7,7 +7,7 @@ use super::investigation::Investigation;
 use super::targets::{self, ProbeDuty};
 use crate::context::DetectorCx;
 use crate::quorum_check::Renewer;
-use crate::{DetectorMessage, ProbeResult, Stamp};
+use crate::{DetectorMessage, ProbeResult, Stamp, Tuning};
 use alloc::collections::BTreeMap;
 use selvedge_types::net::{Ack, KernelProbe, SocketAddr};
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
@@ -26,7 +26,7 @@ const STANDBY: Duration = Duration::from_secs(4);
 const LONGEST_REDIAL: Duration = Duration::from_secs(30);
 /// Silence means something only after the machine has acknowledged for this long.
 const STEADY: Duration = Duration::from_secs(1);
-/// And not this soon after a false alarm, or after the target has said that it is swamped.
+/// And not this soon after a false alarm.
 const WARY: Duration = Duration::from_secs(10);
 const SWAMPED_EVERY: Duration = Duration::from_secs(2);
 
@@ -185,9 +185,11 @@ impl Prober {
         }
     }
 
-    /// A swamped machine drops packets, but can still send.
+    /// A swamped machine drops packets, but can still send. Its monitors remember that, so it says
+    /// nothing of a lag that is only wearing off.
     fn warn_monitors(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
-        if is_swamped(cx, dcx) && self.next_swamped <= cx.now {
+        let is_late = cx.sender.is_late() || dcx.local_health.is_starving();
+        if is_late && self.next_swamped <= cx.now {
             self.next_swamped = cx.now + SWAMPED_EVERY;
             for monitor in targets::monitors(dcx, dcx.me) {
                 dcx.send(cx, monitor, DetectorMessage::Swamped);
@@ -195,9 +197,10 @@ impl Prober {
         }
     }
 
+    /// Had the peer died meanwhile, its silence would have told by the time that this ends.
     pub fn on_swamped(&mut self, cx: &mut Cx, peer: PeerId) {
         if let Some(target) = self.targets.get_mut(&peer) {
-            (target.investigation, target.exempt_until) = (None, cx.now + WARY);
+            (target.investigation, target.exempt_until) = (None, cx.now + Tuning::LONGEST_SILENCE);
         }
     }
 

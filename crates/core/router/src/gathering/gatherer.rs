@@ -98,6 +98,12 @@ impl Known<'_> {
         cx.now + least + Duration::from_millis(interval - arrives % interval)
     }
 
+    /// The round trips with which a replica can hand a reply over.
+    fn round_trips(self, now: Time, role: &RoleId) -> RoundTrips {
+        let holders = self.view.slot(role.slot(self.view.slot_count())).up;
+        self.health.round_trips(now, self.view, holders)
+    }
+
     /// The longest interval that the role's holders have asked for.
     fn send_interval(self, now: Time, role: &RoleId) -> Duration {
         let holders = self.view.slot(role.slot(self.view.slot_count())).up;
@@ -133,6 +139,16 @@ struct Role {
 }
 
 impl Role {
+    /// Tells the owner how many requests have come since it was last told.
+    fn send_count(&mut self, cx: &mut Cx, known: Known, name: &RoleId, op: OpId) {
+        let to = self.owner.and_then(|it| known.view.endpoint(it));
+        let Some(to) = to.filter(|_| self.taken > 0) else { return };
+        let heat = known.heat(cx.now, name).unwrap_or(Heat::none(name.point()));
+        let requests = core::mem::take(&mut self.taken);
+        let kind = RequestKind::Batch { role: name.clone(), requests, heat };
+        cx.send(to, Lane::Data, &Request::new(op, kind));
+    }
+
     /// The call `id` is no longer on its way. A repeat of it may be.
     fn forget(&mut self, work: &Work, id: u64) {
         if self.sent.get(work) == Some(&id) {
@@ -212,10 +228,16 @@ impl Gatherer {
                 if role.callers.is_empty() && role.sent.is_empty() && role.reading == 0 {
                     continue;
                 }
+                let before = role.sent.len();
                 if role.call_pace.is_due(cx.now) {
                     self.send_calls(cx, known, &name, &mut role, &mut new_id);
                 }
-                if !role.reads.is_empty() && role.read_pace.is_due(cx.now) {
+                let has_reads = !role.reads.is_empty() && role.read_pace.is_due(cx.now);
+                // The count costs the owner no packet of its own.
+                if has_reads || role.sent.len() > before {
+                    role.send_count(cx, known, &name, new_id().1);
+                }
+                if has_reads {
                     role.read_pace.on_left(cx.now);
                     role.reading += role.reads.len();
                     for work in role.reads.drain(..) {
@@ -284,17 +306,13 @@ impl Gatherer {
             return;
         };
         let heat = known.heat(cx.now, name).unwrap_or(Heat::none(name.point()));
-        let requests = core::mem::take(&mut role.taken);
-        if requests > 0 {
-            let kind = RequestKind::Batch { role: name.clone(), requests, heat };
-            cx.send(to, Lane::Data, &Request::new(new_id().1, kind));
-        }
+        let round_trips = known.round_trips(cx.now, name);
         let (window, before) = (role.window.size(heat.gatherers), role.sent.len());
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
             let ((key, op), (invocation, Some((id, ..)), behalf)) = (new_id(), work.clone()) else {
                 continue;
             };
-            let kind = RequestKind::Call { invocation, id, round_trips: RoundTrips::new() };
+            let kind = RequestKind::Call { invocation, id, round_trips: round_trips.clone() };
             let request = Request {
                 epoch: view.version(),
                 priority: u16::MAX,

@@ -3,7 +3,7 @@
 //! Most callers ask even the hottest role only every few seconds, so answers would tell them too
 //! late. The owner pays for three packets. Those who miss the word get it when they ask a holder.
 
-use super::choice::{SMALL_SITE, has_room, machine};
+use super::choice::{has_room, machine};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::request::{Answer, Heat, Reach, Response};
@@ -18,6 +18,8 @@ const MOST_FOLLOWERS: usize = 4096;
 /// Single callers are told this far apart at least, since each costs a packet.
 const SPACING: Duration = Duration::from_millis(5);
 const BURST: u32 = 8;
+/// A site with fewer peers is probably one machine, whatever their addresses say.
+const SMALL_SITE: usize = 5;
 /// So many peers of a site are drawn, to find one that has room.
 const DRAWS: usize = 8;
 /// The owner has so many neighbours tell the fabric, since the crowd may be swamping one of them too.

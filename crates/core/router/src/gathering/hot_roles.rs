@@ -59,8 +59,7 @@ impl HotRoles {
     ) -> Pair {
         let Some(record) = self.roles.get_mut(&role.point()) else { return Pair::new() };
         if record.chosen.0 != view.version() || now >= record.chosen.1 {
-            record.gatherers =
-                choose(view, view.owner(role), config, record.heat, self.salt, chooser);
+            record.gatherers = choose(view, config, record.heat, self.salt, chooser);
             record.chosen = (view.version(), now + CHOICE_LIFE);
         }
         record.gatherers.clone()

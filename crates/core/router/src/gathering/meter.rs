@@ -18,23 +18,22 @@ const GATHERERS_SHARE: u32 = 200;
 /// of it to their interval, so the packets stay under twice as many.
 const PACKET_SPACING: Duration = Duration::from_micros(2500);
 const FIRST_GATHERERS: u32 = 16;
-/// A shorter interval would merge too few calls.
-const LEAST_INTERVAL: Duration = Duration::from_millis(16);
+/// With fewer, many callers would be far from them all.
+const FEWEST_GATHERERS: u32 = 12;
 const MOST_GATHERERS: u32 = 256;
 /// The figures above suit a machine that can't take in more calls a second than this, one by one.
 /// For one that has taken in several times as many, they are scaled.
 const SLOW_MACHINES_RATE: u32 = 8000;
 
 /// A sudden crowd starves the owner within a tenth of a second, before it could be sure of anything.
-/// So these few calls, from as many callers and at this rate, are a *surge*.
+/// So these few calls at this rate are a *surge*, if few callers have come twice.
 const SURGE_CALLS: u32 = 24;
-const SURGE_RATE: u32 = 800;
-/// A machine that is this far behind takes calls in slower than they come, so a lower rate will do.
-const SWAMPED: Duration = Duration::from_millis(10);
-const SWAMPED_SURGE_RATE: u32 = 300;
+const SURGE_RATE: u32 = 300;
 /// For a role that is hot, it takes this many times the rate that its gatherers are meant for.
 const SURGE_TIMES: u32 = 3;
-/// A surge gets gatherers for any rate that it may turn out to have, until that has been measured.
+/// Its first calls are the nearest callers', and a machine that is behind takes them in slower than
+/// they come. So it gets gatherers for this many times their rate, up to a limit, until it is measured.
+const SURGE_GROWTH: u32 = 4;
 const SURGE_GATHERERS: u32 = 64;
 /// They send less often than so many otherwise would, since the holders have a backlog to work off.
 const SURGE_SLOWDOWN: u16 = 2;
@@ -89,6 +88,8 @@ struct Role {
     rate: u32,
     /// Some of those who have called since the rate was last low.
     callers: Table<Endpoint, ()>,
+    /// How many of their calls were not their first.
+    repeats: u32,
     /// Whether it has been called by a crowd, or while the machine was overloaded.
     is_crowded: bool,
     /// Whether a surge has turned out to be a few callers'.
@@ -163,11 +164,11 @@ impl Hot {
 }
 
 fn interval_of(gatherers: u32) -> Duration {
-    (PACKET_SPACING * (gatherers + gatherers.min(FIRST_GATHERERS)) / 2).max(LEAST_INTERVAL)
+    PACKET_SPACING * (gatherers + gatherers.min(FIRST_GATHERERS)) / 2
 }
 
 fn heat_at(role: u64, rate: u32, scale: u32) -> Heat {
-    let gatherers = rate.div_ceil(GATHERERS_SHARE * scale).clamp(2, MOST_GATHERERS);
+    let gatherers = rate.div_ceil(GATHERERS_SHARE * scale).clamp(FEWEST_GATHERERS, MOST_GATHERERS);
     let interval = interval_of(gatherers) / scale;
     Heat { role, gatherers: gatherers as u16, interval_ms: interval.as_millis().max(1) as u16 }
 }
@@ -179,12 +180,13 @@ impl Role {
             tally.calls = tally.calls.saturating_add(calls);
         }
         // Most roles are cold, and need no table.
-        let is_warm = self.rate >= COOL_RATE || self.span.calls > SURGE_CALLS / 4;
+        let is_warm = self.rate >= COOL_RATE || self.span.calls > SURGE_CALLS / 8;
         if let Demand::Caller(caller) = demand
             && is_warm
             && !self.is_crowded
         {
-            self.callers.insert(caller, ());
+            self.repeats =
+                self.repeats.saturating_add(self.callers.insert(caller, ()).is_some().into());
             self.is_crowded = self.callers.len() >= crowd;
         }
     }
@@ -196,12 +198,14 @@ impl Role {
                 let meant = u32::from(heat.gatherers) * GATHERERS_SHARE * scale;
                 (meant / 2, SURGE_TIMES * meant)
             }
-            None if now - arrived >= SWAMPED => (SURGE_CALLS, SWAMPED_SURGE_RATE),
             None => (SURGE_CALLS, SURGE_RATE),
         };
         let rate = (self.burst.calls >= calls).then(|| self.burst.end(arrived))?;
+        let callers = self.callers.len() as u32;
+        // A machine that is late has no time to find out.
+        let seem_many = self.repeats <= callers / 4 || now - arrived >= LATE;
         let are_many =
-            self.is_crowded || !self.has_misled && self.callers.len() as u32 > SURGE_CALLS * 2 / 3;
+            self.is_crowded || !self.has_misled && callers > SURGE_CALLS * 2 / 3 && seem_many;
         (rate >= least
             && are_many
             && self.hot.is_none_or(|hot| hot.surging == 0 && arrived - hot.behind >= BACKLOG_LASTS))
@@ -232,6 +236,13 @@ impl Meter {
             self.waits = (now, 0, Duration::ZERO);
         }
         self.arrived = arrived;
+    }
+
+    /// Notes a request whose caller has just been here. Such requests share packets, so no rate has them.
+    pub fn on_repeat(&mut self, name: &RoleId) {
+        if let Some(role) = self.roles.get_mut(&name.point()) {
+            role.repeats = role.repeats.saturating_add(1);
+        }
     }
 
     /// Whether a hot role has just been called here.
@@ -281,12 +292,12 @@ impl Meter {
         {
             cx.mark("role-surges");
             let scale = role.hot.map_or(role.rate / SLOW_MACHINES_RATE, |hot| hot.scale).max(1);
-            let least = SURGE_GATHERERS * GATHERERS_SHARE * scale;
-            let heat = heat_at(
-                point,
-                if role.hot.is_some() { rate.clamp(least, 2 * least) } else { least },
-                scale,
-            );
+            let most = SURGE_GATHERERS * GATHERERS_SHARE * scale;
+            let meant = match role.hot {
+                Some(_) => rate.clamp(most, 2 * most),
+                None => rate.saturating_mul(SURGE_GROWTH).min(most),
+            };
+            let heat = heat_at(point, meant, scale);
             let heat = Heat { interval_ms: heat.interval_ms * SURGE_SLOWDOWN, ..heat };
             role.span.end(arrived);
             role.rate = rate.max(role.rate);

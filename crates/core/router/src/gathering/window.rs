@@ -9,7 +9,8 @@ use selvedge_types::{Duration, Time};
 const MOST_CALLS: usize = 1 << 14;
 /// That is shared out among at least so many.
 const FEWEST_SHARERS: usize = 24;
-/// They may always have this many, so that a failover's backlog drains.
+/// They begin with this many and may always have them, so that a failover's backlog drains. More at
+/// once would keep a slow owner from its reads and its neighbours for seconds.
 const LEAST_CALLS: usize = 1 << 11;
 /// A call waits this long for room. A queue that has stood for as long is no failover's backlog.
 const LONGEST_QUEUE: Duration = Duration::from_secs(4);
@@ -18,7 +19,7 @@ const SHORT_QUEUE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Window {
-    /// `None` until the owner has been late.
+    /// `None` until the owner has been late, or has answered while calls were left behind.
     limit: Option<usize>,
     /// Whether an answer has changed it since the last batch.
     is_adjusted: bool,
@@ -31,7 +32,7 @@ impl Window {
     pub fn size(&self, gatherers: u16) -> usize {
         let share = MOST_CALLS / usize::from(gatherers).max(FEWEST_SHARERS);
         let least = LEAST_CALLS / usize::from(gatherers).max(1);
-        self.limit.map_or(share, |limit| limit.max(least).min(share))
+        self.limit.unwrap_or(0).max(least).min(share)
     }
 
     /// A batch has left, perhaps not with all calls.
@@ -47,8 +48,8 @@ impl Window {
         }
         self.limit = match self.limit {
             limit if is_owner_late => Some((sent.min(limit.unwrap_or(sent)) * 2 / 3).max(1)),
-            Some(limit) if self.short_since.is_some() => {
-                Some((limit.max(sent) * 5 / 4 + 2).min(MOST_CALLS))
+            limit if self.short_since.is_some() => {
+                Some((limit.unwrap_or(0).max(sent) * 5 / 4 + 2).min(MOST_CALLS))
             }
             limit => limit,
         };

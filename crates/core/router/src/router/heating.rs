@@ -44,6 +44,9 @@ impl Router {
         let heard = self.health.hot_roles.heat(cx.now, role);
         let is_batch = matches!(demand, Some(Demand::Batch(..)));
         let is_stranger = is_stranger || cx.probe.scale.crowd < Scale::default().crowd;
+        if !is_stranger && !is_batch && demand.is_some() {
+            self.meter.on_repeat(role);
+        }
         let demand = demand.filter(|_| is_stranger || is_batch || cx.rare("role-seems-hot"));
         if let Some(heat) = demand.and_then(|it| self.meter.count(cx, view, role, heard, it)) {
             self.health.hot_roles.on_heat(cx, heat);

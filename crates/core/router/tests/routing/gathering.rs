@@ -120,12 +120,42 @@ fn calls_beyond_the_window_wait_and_are_refused_in_the_end() {
 }
 
 #[test]
-fn gatherers_are_in_the_owners_site_unless_that_has_too_few_machines() {
-    let (caller, few) = turned_to_gatherer(4);
-    let owner = caller.view.owner(&invocation("").role).unwrap();
-    assert_ne!(site(&caller, owner), SiteId(0));
-    assert_eq!(site(&caller, few.to), site(&caller, owner));
-    assert_eq!(site(&caller, turned_to_gatherer(24).1.to), SiteId(0));
+fn a_caller_takes_a_near_gatherer_which_can_have_its_replies_handed_over() {
+    let (caller, sent) = turned_to_gatherer(12);
+    assert_ne!(site(&caller, caller.view.owner(&invocation("").role).unwrap()), SiteId(0));
+    assert_eq!(site(&caller, sent.to), SiteId(0));
+
+    let mut gatherer = Caller::warm(30, 3, 1);
+    consign(&mut gatherer, 1, "a", Some("key"));
+    depart(&mut gatherer);
+    let [passed] = gatherer.sent();
+    let RequestKind::Call { round_trips, .. } = passed.request.kind else { panic!("not a call") };
+    assert_eq!(round_trips.len(), 3);
+}
+
+#[test]
+fn a_waiting_call_is_not_consigned_again_when_only_a_replica_goes_down() {
+    let (mut caller, _) = turned_to_gatherer(12);
+    let (config, owner) = (caller.view.slot(SlotId(0)), caller.view.owner(&invocation("").role));
+    caller.mark_down(config.members().find(|&peer| Some(peer) != owner).unwrap());
+    caller.wait(100);
+    let [] = caller.sent();
+}
+
+#[test]
+fn a_silent_owner_gets_one_small_window_of_calls_and_no_counts_beside_them() {
+    let mut gatherer = Caller::warm(30, 3, 1);
+    gatherer.hear_of(heat(128), Reach::Receiver);
+    for op in 0..100 {
+        consign(&mut gatherer, op, "a", Some(&op.to_string()));
+        gatherer.wait(20);
+    }
+    said(&mut gatherer);
+    let sent = gatherer.all_sent();
+    let count =
+        |is: fn(&RequestKind) -> bool| sent.iter().filter(|it| is(&it.request.kind)).count();
+    assert_eq!(count(|kind| matches!(kind, RequestKind::Call { .. })), 16);
+    assert!(count(|kind| matches!(kind, RequestKind::Batch { .. })) <= 16);
 }
 
 #[test]
@@ -149,11 +179,19 @@ fn a_caller_uses_a_gatherer_until_the_role_cools_or_the_word_lapses() {
 }
 
 #[test]
-fn a_silent_gatherer_is_passed_over_with_the_same_call_for_one_in_another_site() {
+fn a_silent_gatherer_is_passed_over_with_the_same_call() {
     let (mut caller, first) = turned_to_gatherer(4);
     caller.wait(600);
     let [second] = caller.sent();
-    assert_ne!(site(&caller, second.to), site(&caller, first.to));
+    assert_ne!(second.to, first.to);
+    assert_eq!(second.request.kind, first.request.kind);
+}
+
+#[test]
+fn a_gatherer_that_is_marked_down_is_passed_over_at_once() {
+    let (mut caller, first) = turned_to_gatherer(12);
+    caller.mark_down(first.to);
+    let [second] = caller.sent();
     assert_eq!(second.request.kind, first.request.kind);
 }
 

@@ -20,13 +20,15 @@ struct Owner {
     calls: u64,
     /// How many times fewer calls come while they are gathered.
     slowed_by: u32,
+    /// Whether each request has another of the same caller behind it.
+    asks_twice: bool,
 }
 
 impl Owner {
     fn new() -> Owner {
         let mut peer = Caller::warm(30, 3, 1);
         peer.me = peer.view.owner(&role());
-        Owner { peer, heat: Heat::none(role().point()), calls: 0, slowed_by: 1 }
+        Owner { peer, heat: Heat::none(role().point()), calls: 0, slowed_by: 1, asks_twice: false }
     }
 
     /// So many `callers` ask at this `rate`, through gatherers once they know, while frames `wait`.
@@ -49,6 +51,9 @@ impl Owner {
             self.peer.act(|router, cx| {
                 router.on_frame(cx.now, cx.now.before(wait));
                 router.on_request(cx, (from, OpId(1)), &kind, true);
+                if self.asks_twice {
+                    router.on_request(cx, (from, OpId(2)), &kind, false);
+                }
             });
             for (_, heat, reach) in self.peer.heats() {
                 if reach == Reach::Fabric && heat != core::mem::replace(&mut self.heat, heat) {
@@ -64,22 +69,28 @@ impl Owner {
 #[test]
 fn a_sudden_crowd_gets_many_gatherers_at_once_and_then_as_many_as_it_needs() {
     let changes = Owner::new().run(30, 2500, 1000, 5 * BUSY);
-    assert!(matches!(changes[..], [(..=20, 64), (..=1700, 13)]), "{changes:?}");
+    assert!(matches!(changes[..], [(..=20, 50..=64), (..=1700, 13)]), "{changes:?}");
 }
 
 #[test]
 fn no_role_is_gathered_on_a_machine_with_room_or_at_a_low_rate() {
     assert_eq!(Owner::new().run(5, 2500, 1000, IDLE), []);
     assert_eq!(Owner::new().run(5, 180, 1000, BUSY), []);
-    assert!(matches!(Owner::new().run(5, 300, 1000, BUSY)[..], [(..=900, 2)]));
+    assert!(matches!(Owner::new().run(5, 250, 1000, BUSY)[..], [(..=900, 12)]));
 }
 
 #[test]
 fn a_few_callers_that_wait_for_their_answers_are_mistaken_for_a_crowd_only_once() {
     let changes = Owner { slowed_by: 10, ..Owner::new() }.run(10, 2500, 64, 5 * BUSY);
-    assert!(matches!(changes[..], [(_, 64), (..=900, 0)]), "{changes:?}");
+    assert!(matches!(changes[..], [(_, 50..=64), (..=900, 0)]), "{changes:?}");
     let changes = Owner::new().run(10, 2500, 64, 5 * BUSY);
-    assert!(matches!(changes[..], [(_, 64), (_, 13)]), "{changes:?}");
+    assert!(matches!(changes[..], [(_, 50..=64), (_, 13)]), "{changes:?}");
+}
+
+#[test]
+fn callers_that_keep_coming_back_are_no_surge_unless_the_machine_is_late() {
+    let run = |wait| Owner { asks_twice: true, ..Owner::new() }.run(1, 2500, 60, wait);
+    assert!(run(5 * BUSY).is_empty() && !run(60 * BUSY).is_empty());
 }
 
 #[test]
@@ -87,7 +98,7 @@ fn heat_follows_the_rate_and_fades_slowly() {
     let mut owner = Owner::new();
     owner.run(5, 2500, 1000, BUSY);
     assert!(matches!(owner.run(3, 24_900, 1000, BUSY)[..], [(..=200, _), .., (_, 125)]));
-    assert!(matches!(owner.run(5, 300, 1000, BUSY)[..], [(2000.., 2)]));
+    assert!(matches!(owner.run(5, 300, 1000, BUSY)[..], [(2000.., 12)]));
     assert!(matches!(owner.run(15, 50, 1000, BUSY)[..], [(9000.., 0)]));
     owner.run(5, 2500, 1000, BUSY);
     assert!(matches!(owner.run(65, 2500, 1000, IDLE)[..], [(59_000.., 0)]));

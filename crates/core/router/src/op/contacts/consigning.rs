@@ -48,7 +48,7 @@ impl Run<'_, '_> {
         }
         // Other gatherers would pass the request on a second time.
         let pair = match self.contacts.consigned.take() {
-            Some((asked, pair)) if asked == (owner, config.epoch) => pair,
+            Some((asked, pair)) if asked == owner => pair,
             earlier => {
                 earlier.into_iter().flat_map(|it| it.1).for_each(|it| self.contacts.forget(it));
                 self.health.gatherers(now, self.view, role, config)
@@ -60,9 +60,11 @@ impl Run<'_, '_> {
             let is_sent_off = |it: &Obstacle| id.is_none() && it.refusal == Refusal::Misdirected;
             let goes_round = self.id.is_multiple_of(SCOUT_ONE_IN)
                 || self.contacts.obstacle.as_ref().is_some_and(is_sent_off);
-            pair.iter().copied().find(|&gatherer| !goes_round && !self.rank(gatherer).1)
+            pair.iter()
+                .copied()
+                .find(|&it| !goes_round && matches!(self.rank(it), (false, false, _)))
         });
-        self.contacts.consigned = Some(((owner, config.epoch), pair));
+        self.contacts.consigned = Some((owner, pair));
         let Some(gatherer) = gatherer else { return false };
         if self.may_ask(gatherer, config.epoch) {
             self.cx.mark("router-asks-gatherer");
@@ -77,6 +79,7 @@ impl Run<'_, '_> {
     /// Whether it is still this gatherer's turn.
     fn is_usable(&mut self, gatherer: PeerId) -> bool {
         match self.contacts.heard(gatherer) {
+            _ if !self.view.is_up(gatherer) => false,
             // One that runs is asked once more. After that it may be the only one that can't reach the owner.
             Some(Heard::Nothing) => {
                 let is_repeat = self.contacts.of(gatherer).is_some_and(|it| it.tries > 1);

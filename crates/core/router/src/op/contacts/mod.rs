@@ -86,8 +86,8 @@ pub(crate) struct Contacts {
     pub current: Option<ViewVersion>,
     pub precedence: Precedence,
     pub began: Time,
-    /// Its gatherers, and the owner and epoch for which they were chosen.
-    consigned: Option<((PeerId, ViewVersion), crate::gathering::Pair)>,
+    /// Its gatherers, and the owner for which they were chosen.
+    consigned: Option<(PeerId, crate::gathering::Pair)>,
     /// When its body began to wait for a window. Time that it spent at a cache is no backlog.
     queued_since: Option<Time>,
     /// When a window last had room for it, or else when it began.
