@@ -39,9 +39,16 @@ These are single simulated runs on seed 1. The returning site has 17% of the cli
 
 With twelve sites, the first alone took the reads from 3,667; 2,454; 1,678; 1,232 to 2,153; 909; 337; 178. The second, with a first window of four, made that 1,761; 1,075; 510; 179. The third was not run by itself.
 
+On a later base, role reads had 2,674; 1,759; 1,029; 613; 342; 544; 184 ms. The sixth second's rise was not traced, and the test allows it.
+
 **The price.** In `site-returns.toml` a handshake costs 8 ms, and the hosts are saturated. There the worst second went from 6.2 to 7.0 s, the slow seconds last one longer, and the views went from 8 to 20.
 
 ## What stands in the way
 
 - A gateway can't tell a fresh request from one that has waited ten seconds at its client.
 - A peer is ready once it has compared its slots with about 98 fellows, and asks 12 a second. All but the first exchange of each take the trunk, which is three frames in its site, and a link to each of 59 ends. That is about 6,700 packets a peer, or 11 s of all that its machine can spare.
+
+## The founding
+
+The same records show where its 12 s go. The first peer had the first view after 5.7 s and the last after 8.3 s, while one process met 4,000 founders, at up to 1,000 dials a second, and gave each the view.
+The view that admits them all was decided at 9.8 s and had spread by 11.5 s, and the roles took the rest. So two thirds of the time is one machine's, and the others wait for it. Nothing was changed.

@@ -100,6 +100,11 @@ fn a_role_whose_packets_would_drown_its_hosts_is_served_in_fewer() {
 }
 
 #[test]
+fn the_next_hottest_roles_are_not_gathered_while_their_few_callers_are_served() {
+    run(&Scenario::parse(include_str!("../../../../scenarios/hot-crowd.toml")).unwrap(), 1);
+}
+
+#[test]
 fn a_thousand_callers_are_served_on_busy_hosts_from_cold_and_through_the_owners_death() {
     let text = include_str!("../../../../scenarios/hot-busy-hosts.toml");
     let run = run(&Scenario::parse(text).unwrap(), 2);
