@@ -342,6 +342,10 @@ impl Moves {
                 list.push((slot, holders.clone(), next, repair));
             }
         }
+        // A slot with fewer copies that can be read goes first.
+        repairs.sort_by_cached_key(|(_, holders, ..)| {
+            holders.iter().filter(|&&it| view.member(it).is_some_and(Member::is_readable)).count()
+        });
         // Slots whose copies share a host or a site are mended first.
         others.sort_by_cached_key(|(_, holders, next, _)| {
             view.crowding(next) >= view.crowding(holders)

@@ -240,3 +240,22 @@ fn stand_ins_are_in_sites_of_their_own() {
     fabric.kill([1]);
     assert_eq!(fabric.view.stand_ins()[..], [0, 2, 4].map(PeerId));
 }
+
+#[test]
+fn the_slots_with_the_fewest_readable_copies_are_repaired_first() {
+    let mut fabric = Fabric::new(12, 12, 512);
+    fabric.report(0, Condition::Failing, None);
+    fabric.kill([1]);
+    assert_eq!(fabric.decide(vec![Edit::Evict(PeerId(0)), Edit::Out(PeerId(1))]), 2);
+    let edits = crate::fabric::with_cx(fabric.now, &mut Default::default(), |cx| {
+        fabric.planner.plan(cx, &fabric.view)
+    });
+    let readable = |edit: &Edit| match *edit {
+        Edit::StartMove { slot, .. } => {
+            Some(fabric.view.slot(slot).holders.iter().filter(|it| it.0 > 1).count())
+        }
+        _ => None,
+    };
+    let copies = Vec::from_iter(edits.iter().filter_map(readable));
+    assert!(copies.is_sorted() && copies[0] == 1 && copies.contains(&2), "{copies:?}");
+}
