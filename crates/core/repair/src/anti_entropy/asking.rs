@@ -135,7 +135,10 @@ impl AntiEntropy {
             let first = round.paged.get(&fellow).map_or(0, |(point, _)| *point);
             Some(Question::about(store, slot, held, first))
         };
-        while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
+        // In a small fabric many questions share each message.
+        let is_large = store.view.roster_len() > cx.probe.scale.near_links;
+        let can_wait = |slot| is_large && store.wholly_trusted_slot(slot).is_some();
+        while let Some((fellow, number, batch)) = self.flow.next(now, can_wait, &mut question) {
             store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::Questions(batch, number));
         }
     }

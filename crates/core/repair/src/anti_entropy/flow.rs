@@ -17,8 +17,17 @@ const QUESTIONS_PER_BATCH: u64 = 2048;
 /// On a short path questions queue for the fellow's processor, and every call waits behind them.
 const QUEUE: Duration = Duration::from_millis(5);
 
-/// Counts a peer's batches from 1.
+/// So many questions fit one datagram, and so do their reports unless those list something.
+const QUIET_QUESTIONS: usize = 12;
+
+/// Rises with each of a peer's batches.
 pub type BatchNumber = u64;
+
+/// Whether a batch and its answer may lie unread until their receivers next look. Waking a peer
+/// costs more than a few questions do.
+pub fn is_quiet(number: BatchNumber) -> bool {
+    !number.is_multiple_of(2)
+}
 
 struct Batch {
     number: BatchNumber,
@@ -35,6 +44,8 @@ struct FellowQueue {
     /// When the fellow last answered, or was sent a batch after a rest, or was probed.
     active_at: Time,
     wants_probe: bool,
+    /// Whether a batch has been lost or late.
+    is_troubled: bool,
     /// How often it has been probed since it last answered.
     probes: u32,
 }
@@ -63,6 +74,7 @@ impl Flow {
             unanswered: VecDeque::new(),
             active_at: now,
             wants_probe: false,
+            is_troubled: false,
             probes: 0,
         });
         line.waiting.insert((!is_urgent, slot));
@@ -86,6 +98,7 @@ impl Flow {
             && now - line.active_at >= waits.wait(line.probes)
         {
             (line.active_at, line.wants_probe, line.probes) = (now, true, line.probes + 1);
+            line.is_troubled = true;
             self.stirred.insert(fellow);
         }
     }
@@ -110,9 +123,11 @@ impl Flow {
     }
 
     /// The next batch to send. `question` makes the question about a slot, unless none is needed now.
+    /// A small batch is quiet if each of its slots `can_wait`.
     pub fn next<Q>(
         &mut self,
         now: Time,
+        can_wait: impl Fn(SlotId) -> bool,
         mut question: impl FnMut(PeerId, SlotId, BatchNumber) -> Option<Q>,
     ) -> Option<(PeerId, BatchNumber, Vec<Q>)> {
         // An emptied set keeps a node, which `first` would fetch after every batch of inputs.
@@ -120,7 +135,7 @@ impl Flow {
             && let Some(&fellow) = self.stirred.first()
         {
             if let Some(line) = self.lines.get_mut(&fellow) {
-                let number = self.batches + 1;
+                let number = (self.batches | 1) + 1 + u64::from(line.can_wait(&can_wait));
                 if let Some(batch) = line.next(now, number, |slot| question(fellow, slot, number)) {
                     self.batches = number;
                     return Some((fellow, number, batch));
@@ -137,6 +152,13 @@ impl Flow {
 }
 
 impl FellowQueue {
+    fn can_wait(&self, can_wait: impl Fn(SlotId) -> bool) -> bool {
+        !self.is_troubled
+            && self.unanswered.iter().all(|batch| is_quiet(batch.number))
+            && self.waiting.len() <= QUIET_QUESTIONS
+            && self.waiting.iter().all(|&(is_calm, slot)| is_calm && can_wait(slot))
+    }
+
     fn next<Q>(
         &mut self,
         now: Time,
@@ -182,8 +204,27 @@ mod tests {
         assert_eq!(Vec::from_iter((1..16).filter(is_probed)), [1, 3, 7, 11, 15]);
     }
 
+    #[test]
+    fn only_a_few_calm_questions_are_quiet_and_not_when_they_are_asked_again() {
+        let are_quiet = |flow: &mut Flow, now| batches(flow, now).iter().all(|it| is_quiet(it.0));
+        for (slots, is_urgent, expected) in
+            [(12, false, true), (13, false, false), (1, true, false)]
+        {
+            let mut flow = Flow::default();
+            (0..slots).for_each(|slot| flow.add(Time(0), FELLOW, SlotId(slot), is_urgent));
+            assert_eq!(are_quiet(&mut flow, Time(0)), expected);
+
+            let now = Time(0) + TIMEOUT;
+            flow.probe(now, FELLOW, WAITS);
+            let [(probe, _)] = batches(&mut flow, now)[..] else { panic!("one probe is due") };
+            let lost = flow.on_answer(now, FELLOW, probe);
+            lost.into_iter().for_each(|slot| flow.add(now, FELLOW, slot, is_urgent));
+            assert!(!is_quiet(probe) && !are_quiet(&mut flow, now));
+        }
+    }
+
     fn batches(flow: &mut Flow, now: Time) -> Vec<(BatchNumber, Vec<SlotId>)> {
-        let all = core::iter::from_fn(|| flow.next(now, |_, slot, _| Some(slot)));
+        let all = core::iter::from_fn(|| flow.next(now, |_| true, |_, slot, _| Some(slot)));
         all.map(|(_, number, slots)| (number, slots)).collect()
     }
 
@@ -197,8 +238,8 @@ mod tests {
         flow.probe(now, FELLOW, WAITS);
         flow.probe(now, FELLOW, WAITS);
         let [(probe, slots)] = &batches(&mut flow, now)[..] else { panic!("one probe is due") };
-        assert!(slots.is_empty() && flow.is_silent(FELLOW) && flow.is_awaited(FELLOW, 1));
+        assert!(slots.is_empty() && flow.is_silent(FELLOW) && flow.is_awaited(FELLOW, 2));
         assert_eq!(flow.on_answer(now, FELLOW, *probe), sent);
-        assert!(!flow.is_awaited(FELLOW, 1) && !batches(&mut flow, now).is_empty());
+        assert!(!flow.is_awaited(FELLOW, 2) && !batches(&mut flow, now).is_empty());
     }
 }

@@ -1,7 +1,7 @@
 //! What members ask and tell each other about their slots.
 
 use super::enough::CopyState;
-use super::flow::BatchNumber;
+use super::flow::{BatchNumber, is_quiet};
 use crate::handover::{Offer, Receipt};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
@@ -59,7 +59,14 @@ impl Message for AntiEntropyMessage {
     const PROTOCOL: Protocol = Protocol::AntiEntropy;
 
     fn manner(&self) -> Manner {
+        let lists_nothing = |report: &Report| report.logs.is_empty() && report.fences.is_empty();
         match self {
+            AntiEntropyMessage::Questions(_, number) if is_quiet(*number) => Manner::Mentions,
+            AntiEntropyMessage::Reports(reports, Some(number))
+                if is_quiet(*number) && reports.iter().all(lists_nothing) =>
+            {
+                Manner::Mentions
+            }
             AntiEntropyMessage::Questions(..) => Manner::AsksOfChunk,
             AntiEntropyMessage::Reports(..) => Manner::TellsOfChunk,
             _ => Manner::Ordered,
