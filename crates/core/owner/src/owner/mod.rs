@@ -98,6 +98,8 @@ struct Shared {
     unproven: BTreeSet<RoleId>,
     /// The shortest recent round trip to each fellow holder, and when it was measured.
     round_trips: Table<PeerId, (Duration, Time)>,
+    /// Whether the ways between sites lose packets.
+    is_lossy: bool,
     effects: Table<OpId, (RoleId, Generation, Target)>,
     runaways: Runaways,
     intake: Intake,
@@ -140,6 +142,7 @@ impl Owners {
             syncing,
             unproven,
             round_trips,
+            is_lossy: true,
             effects,
             runaways,
             intake,
@@ -162,6 +165,11 @@ impl Owners {
             refusals,
             shared,
         }
+    }
+
+    /// Says whether the ways between sites lose packets.
+    pub fn set_lossy(&mut self, is_lossy: bool) {
+        self.shared.is_lossy = is_lossy;
     }
 
     /// The role types of this build.

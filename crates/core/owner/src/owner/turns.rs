@@ -474,7 +474,7 @@ impl Activation {
     }
 
     /// Returns the place that a reply given now depends on. While that is uncommitted, the reply
-    /// also goes to each replica from which it would reach the caller sooner: owner to replica to
+    /// also goes to a replica from which it would reach the caller sooner: owner to replica to
     /// caller is one wide-area trip fewer than owner to replica to owner to caller.
     fn offer(
         &mut self,
@@ -504,12 +504,16 @@ impl Activation {
         let Some(nearest) = replicas().map(|(_, round_trip)| round_trip).min() else { return pos };
         // A read waits for a record that is already on its way. One that is late may stay so.
         let commit = nearest.checked_sub(cx.now - self.gate.recorded).unwrap_or(nearest);
+        let way =
+            |replica, round_trip: Duration| Some((round_trip / 2 + to_caller(replica)?, replica));
+        let best = replicas().filter_map(|(replica, round_trip)| way(replica, round_trip)).min();
         for (replica, round_trip) in replicas() {
-            let sooner = |last: Duration| {
-                nearest > WORTH_A_MESSAGE
-                    && round_trip / 2 + last + WORTH_A_MESSAGE < commit + direct
+            // A second way only makes up for a loss on the first.
+            let way = way(replica, round_trip).filter(|&it| shared.is_lossy || Some(it) == best);
+            let sooner = |(time, _): (Duration, _)| {
+                nearest > WORTH_A_MESSAGE && time + WORTH_A_MESSAGE < commit + direct
             };
-            if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
+            if way.is_some_and(sooner) || cx.rare("owner-hands-over") {
                 let (Caller { to, op, .. }, generation) = (caller, *generation);
                 self.gate.offer(
                     replica,
