@@ -137,6 +137,7 @@ impl DataPlane {
             owners.on_same_placement(cx, &mut ocx);
         } else {
             self.review_roles(cx, skipped);
+            replication::greet_heirs(cx, &mut self.store, &mut self.pulls, &previous, &entered);
         }
         if !previous.is_up(me) {
             self.health.receipts.on_return();

@@ -27,6 +27,19 @@ fn a_dead_machine_loses_its_roles_before_a_pause_would_have_ended() {
     }
 }
 
+/// With a seal that is asked for, and a first record that waits for the proof, it is over 1,080 ms.
+#[test]
+fn the_heirs_of_a_lost_site_overlap_their_seals_proofs_and_first_records() {
+    let scenario = "name = 'failovers'
+        duration = '12s'
+        fabric = { peers = 40, sites = 5, roles = 100, slots = 256, wan_rtt = ['120ms', '120ms'] }
+        fault = [{ at = '8s', kind = 'power_loss', who = 'site:0', lasts = '3s' }]
+        load = { rate = 50, mix = { role_read = 1, role_write = 1 } }";
+    for report in passing_runs(scenario).into_iter().map(|run| run.report) {
+        assert!(report.generation_changes > 0 && report.longest_role_gap_ms < 1040.0, "{report}");
+    }
+}
+
 #[test]
 fn pauses_and_lost_packets_bring_no_conviction() {
     let faults = "{ at = '1s', kind = 'lossy', who = 'peers:100%', amount = '1%', lasts = '59s' },

@@ -16,7 +16,7 @@ use alloc::vec::Vec;
 pub use export::Exports;
 pub use pull::Pulls;
 pub use reads::{Inquiry, SlowReads, on_inquiry};
-pub use replica::{OwnerClaim, on_append, on_direct_reply, report, witness};
+pub use replica::{OwnerClaim, greet_heirs, on_append, on_direct_reply, report, witness};
 use selvedge_types::net::{Endpoint, Manner, Message, Protocol};
 use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};

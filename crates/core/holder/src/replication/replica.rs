@@ -5,7 +5,12 @@ use crate::local_store::{LocalStore, Pos, Record};
 use alloc::vec::Vec;
 use selvedge_types::net::{Lane, Urgent};
 use selvedge_types::request::{Answer, Refusal, Response};
-use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
+use selvedge_types::{Cx, Generation, PeerId, RoleId, SlotId, ViewVersion};
+use selvedge_view::View;
+
+/// How many roles one view has a replica look at, and seal unasked. An owner starts no more at once.
+const MOST_LOOKS: usize = 2048;
+const MOST_GREETINGS: usize = 128;
 
 /// Who says that it owns a role.
 pub struct OwnerClaim<'a> {
@@ -53,6 +58,36 @@ pub fn on_append(
         }
     }
     send_state(cx, store, owner, role, is_activating);
+}
+
+/// Seals the roles whose owner this view has marked down, and tells each heir, who would ask for that
+/// as soon as it had the view too. A seal binds whoever asks for it, so nothing rests on this guess.
+pub fn greet_heirs(
+    cx: &mut Cx,
+    store: &mut LocalStore,
+    pulls: &mut Pulls,
+    previous: &View,
+    entered: &[SlotId],
+) {
+    let (view, replicas) = (&store.view, &store.replicas);
+    // After a gap the heir may be running already, in a lower generation.
+    if view.version().0 != previous.version().0 + 1 {
+        return;
+    }
+    let heir = |role: &RoleId| {
+        let starts_unasked = view.is_declared(role) || replicas.working().contains(role);
+        let has_fallen = || previous.owner(role).is_some_and(|owner| !view.is_up(owner));
+        let heir = (starts_unasked && has_fallen()).then(|| view.owner(role))?;
+        Some((heir.filter(|&heir| Some(heir) != store.me())?, role.clone()))
+    };
+    let held = entered.iter().filter_map(|&slot| replicas.contents(slot));
+    let roles = held.flat_map(|it| it.roles.iter()).take(MOST_LOOKS);
+    let generation = Generation::first_in(view.version());
+    for (owner, role) in Vec::from_iter(roles.filter_map(heir).take(MOST_GREETINGS)) {
+        cx.mark("replica-greets-heir");
+        let claim = OwnerClaim { owner, role: &role, epoch: store.epoch(store.slot_of(&role)) };
+        on_append(cx, store, pulls, claim, generation, None);
+    }
 }
 
 /// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from now

@@ -17,6 +17,8 @@ pub struct Gate {
     members: ArrayVec<(PeerId, Pos), 4>,
     /// The last index that a quorum has under this generation, or 0 before the first.
     pub commit: u64,
+    /// Nothing commits or is handed over, until a majority has answered a question put after this time.
+    pub awaits_contact: Option<Time>,
     /// The last index sent to the other members.
     pub sent: u64,
     /// The index and size of each uncommitted record.
@@ -142,8 +144,9 @@ impl Gate {
 
     /// This peer has the log on disk up to `durable`, so one replica's copy completes a quorum.
     pub fn hand_over(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, durable: Pos) {
-        while let Some((replica, direct_reply)) =
-            self.direct_replies.pop_front_if(|(_, it)| it.pos <= durable)
+        while self.awaits_contact.is_none()
+            && let Some((replica, direct_reply)) =
+                self.direct_replies.pop_front_if(|(_, it)| it.pos <= durable)
         {
             if direct_reply.pos.index > self.commit {
                 let step = Step::DirectReply(direct_reply);

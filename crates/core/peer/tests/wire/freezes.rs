@@ -58,6 +58,7 @@ fn what_a_frozen_minority_acknowledges_is_never_denied_or_lost() {
     assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
 }
 
+/// Its first records reach a quorum, since they do not wait for the proof of contact.
 #[test]
 fn a_frozen_minority_activates_no_role_as_it_wakes() {
     let (mut fabric, node) = woken();
