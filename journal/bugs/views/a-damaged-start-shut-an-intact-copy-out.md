@@ -6,6 +6,9 @@
 
 **Two mistakes of the first try.** It asked whether both the journal and the chunks had been found damaged or not, but the reach is listed before the chunks are open, so nothing changed. It also took the greatest reach for the folder's own, by which a damaged folder would have outrun every successor.
 
-**What is left.** A folder that lost only its last segment is doubted and not blank, and answers for its roles, so a copy that goes further still stays out. And if a clone's journal reads as damaged once, the process dies between listing that and taking up its slots, and the next start reads it whole, its original is admitted as an old copy.
+**A third mistake, which lost data.** The start listed the greatest reach at once, and wrote its blank slots only afterwards. An independent check killed a clone between the two, and let the next start read the journal whole. That one went on from its data under a word that shut nobody out, so its original joined, and lost four acknowledged appends.
+Going back to the short reach was no cure: with two such folders, the `declare-lost` that `status` asked for then denied 9 reads of 80. So the order is turned round. A damaged start takes up its blank slots without waiting, and lists its word once the journal has them durably. A start in between still owes its own reach.
 
-**Test.** `an_intact_copy_is_not_taken_for_a_fork_after_a_damaged_start`, on 199 seeds. `forks.rs` is unchanged.
+**What is left.** A folder that lost only its last segment is doubted and not blank, and answers for its roles, so a copy that goes further still stays out. So does one behind a start that dies between recording its blank slots and listing that.
+
+**Test.** `an_intact_copy_is_not_taken_for_a_fork_after_a_damaged_start`, on 199 seeds. `a_clone_that_reads_as_damaged_once_still_keeps_its_original_out` has the third mistake.

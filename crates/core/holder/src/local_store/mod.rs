@@ -130,6 +130,8 @@ pub struct LocalStore {
     gated_bytes: usize,
     /// The entry that records a loss of chunks, until it is durable.
     blank_at: Option<Lsn>,
+    /// The entry that makes all slots blank, if this process has written one.
+    all_blank_at: Option<Lsn>,
     /// Whether files were deleted under this process before it was admitted.
     lost_segments: bool,
     closing: bool,
@@ -179,6 +181,7 @@ impl LocalStore {
             gated: VecDeque::new(),
             gated_bytes: 0,
             blank_at: None,
+            all_blank_at: None,
             lost_segments: false,
             closing: false,
             closed: None,
@@ -363,6 +366,7 @@ impl LocalStore {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
             self.replicas.forget_caught_up(true);
+            self.all_blank_at = Some(self.replicas.journal.last());
         } else if is_void {
             self.replicas.forget_caught_up(false);
         }

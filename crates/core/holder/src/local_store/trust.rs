@@ -189,6 +189,12 @@ impl LocalStore {
         self.roles_opened == Some(TrustLevel::Blank)
     }
 
+    /// Whether a later start would know that too, even if it met no damage.
+    pub fn has_recorded_damage(&self) -> bool {
+        self.was_found_damaged()
+            && self.all_blank_at.is_some_and(|it| it <= self.replicas.journal.durable())
+    }
+
     /// What a boot record keeps about the files, apart from their ends.
     pub fn contents(&self) -> Contents {
         let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();

@@ -74,15 +74,26 @@ impl Membership {
             self.view_log.note_chunks_found(chunks);
         }
         if let Some((roles, found)) = roles.zip(chunks) {
-            self.view_log.lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found) });
-            self.view_log.lineage.is_damaged = is_damaged;
+            let lineage = &mut self.view_log.lineage;
+            lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found) });
+            lineage.word = lineage.reach.filter(|_| !is_damaged);
+            self.list_reach(cx);
+        }
+    }
+
+    /// Takes word that the damaged folder's slots are blank for good. Until then, a later start might
+    /// read it whole and go on from it.
+    pub fn on_damage_recorded(&mut self, cx: &mut Cx) {
+        if self.view_log.lineage.word.is_none() {
+            self.view_log.lineage.word = Some(Reach::DAMAGED);
+            self.on_slots_taken_up();
             self.list_reach(cx);
         }
     }
 
     /// The folder's data is about to go on from there.
     pub fn on_slots_taken_up(&mut self) {
-        if self.view_log.lineage.chunks_found.is_some() {
+        if self.view_log.lineage.chunks_found.is_some() && self.view_log.lineage.word.is_some() {
             self.view_log.note_chunks_found(None);
         }
     }
@@ -93,15 +104,14 @@ impl Membership {
         member.is_some_and(|it| !self.view_log.is_vouched_for(it))
     }
 
-    /// Whether this process must wait for a view before it takes up its slots.
+    /// Whether this process must wait for a view before any slot goes on from its folder.
     pub fn owes_reach(&self) -> bool {
         let member = self.view.as_ref().zip(self.me()).and_then(|(view, me)| view.member(me));
         member.is_some_and(|it| it.owes_reach())
     }
 
     pub(super) fn list_reach(&mut self, cx: &mut Cx) {
-        if let Some(reach) = self.view_log.lineage.reach.filter(|_| self.owes_reach()) {
-            let reach = if self.view_log.lineage.is_damaged { Reach::DAMAGED } else { reach };
+        if let Some(reach) = self.view_log.lineage.word.filter(|_| self.owes_reach()) {
             self.request_edit(cx, MemberRequest::Reach(reach));
         }
     }

@@ -28,9 +28,9 @@ pub(crate) struct Lineage {
     /// Where that data ended at the start, once it has been read.
     #[serde(skip)]
     pub reach: Option<Reach>,
-    /// Whether the start has found that its role journal has lost records.
+    /// What a view may list for it, once that would hold for any later start too.
     #[serde(skip)]
-    pub is_damaged: bool,
+    pub word: Option<Reach>,
     /// The history that the last process gave up.
     #[serde(skip)]
     pub shunned: Option<History>,

@@ -5,6 +5,7 @@ use super::restores::{CHUNK, FOUNDERS, run};
 use super::strays::{assert_whole, backed_up};
 use selvedge_role::{Appended, Call, List};
 use selvedge_store::testing::Disk;
+use selvedge_types::disk::Area;
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::{Bytes, Hash, Rng, RoleId};
 
@@ -228,6 +229,34 @@ fn a_crashed_original_with_no_view_since_the_copy_stays_apart_from_a_majority_of
             }
         }
     }
+}
+
+/// Its word that it is damaged must not stand for a later start that goes on from its data.
+#[test]
+fn a_clone_that_reads_as_damaged_once_still_keeps_its_original_out() {
+    let node = 0;
+    let (mut fabric, originals) = cloned_before(append_to_all);
+    let files = fabric.disks[node].files().filter(|it| it.0.starts_with("roles-"));
+    let (journal, whole) = files.max_by_key(|it| it.1.len()).unwrap();
+    let (journal, whole) = (journal.clone(), whole.to_vec());
+    fabric.disks[node].flip(&journal, 45);
+    fabric.start(node);
+    fabric.wait(5);
+    fabric.stalled = Some((node, Area::Roles));
+    FOUNDERS.filter(|&it| it != node).for_each(|it| fabric.start(it));
+    fabric.wait(20);
+    assert!(fabric.warnings.iter().any(|it| it.contains("lost records")));
+    assert!(fabric.peers[node].as_ref().unwrap().is_listed());
+
+    fabric.disks[node].insert(&journal, &[whole.into()]);
+    fabric.start(node);
+    fabric.stalled = None;
+    fabric.wait(20);
+    fabric.disks[node] = originals[node].clone();
+    fabric.start(node);
+    fabric.wait(40);
+    assert!(!fabric.peers[node].as_ref().unwrap().is_listed(), "it has joined");
+    assert!(names_fork(&fabric, node));
 }
 
 /// The same folders in the other order, which is a loss of power and then a rollback.
