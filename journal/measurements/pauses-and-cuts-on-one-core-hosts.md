@@ -15,6 +15,12 @@ During the cut, the writes and role calls that fail are presumably those of slot
 
 **The healing is the worse part.** Over 1% of chunk reads failed in each of four seconds after it. One peer's log shows 29 detours found, 36 dials over budget, and an answer that waited 3 s for its dial. It was not traced further, and nothing was run at full size.
 
+## Again, as tests
+
+`one-core-pauses.toml` and `one-core-cut.toml` have 144 peers in nine sites, at the same rate. Through the pauses nothing fails, and nobody is marked down.
+On `8eb16274` the last failure came under 4 s after the cut had healed, and 21 of 76,811 chunk reads failed in all. The test asks that nothing fail which is asked after the healing.
+A view lists the last peer 3.2 s after it. Meanwhile searches for detours pass up to 14,000 frames a second, a fifth of all, and find ways round links that are about to open. That is what to cut next.
+
 ## A late answer passed for a broken seal
 
 That answer told a reader of a seal that was true when the question came. While it waited, the holder sealed a later generation, and the simulator's check, which sees frames as they leave, reported that it had taken a seal back.

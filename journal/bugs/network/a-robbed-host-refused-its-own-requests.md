@@ -51,4 +51,16 @@ The live runs had a flaw that the model found later. A gap counted only if opera
 
 With the limit of 15 ms and no standstills, the test passes. A robbed caller whose peers have more delay than that gains nothing.
 
-**Still open.** A whole machine under a quota refuses what it has time for. The next thing to try is to believe in a standstill only if the timers before it were prompt, as a saturated machine's never are.
+## It no longer shows
+
+The live run was repeated on a release of `8eb16274`, with all 44 processes stopped by signals for 0.67 s of each second. **None of 24,000 requests failed,** and the p99 was 0.85 s. No cgroup was used, so nothing competed in the time that was left, as the loops above did.
+
+The simulator can now stop all hosts in that way. A host that refuses for standing still would refuse more than one that is steadily three times slower, and it does not. This is 40 peers on eight cores for 20 s, one seed:
+
+| Requests a second | Refused with standstills | On steadily slow hosts |
+|---|---|---|
+| 1,600 to 2,400 | 0 | 0 |
+| 2,900 | 610 | 531 |
+| 3,400 | 8,174 | 8,727 |
+
+Before that was known, standstills were left out of the windows once more, this time only where a wait was over four times the host's usual delay. It gained nothing there, and roles on the saturated machine waited 49 s, since [its delays read too low](idle-peers-of-a-full-machine-seemed-prompt.md). It was never committed.

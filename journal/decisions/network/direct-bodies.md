@@ -26,6 +26,8 @@ The mark is a packet's last two bytes, since the kernel may join packets before 
 5. Whoever asked raises an alarm when the answer is 40 ms to 1 s late, without both hosts' waits. A receiver does so when parity fails. Silence is no alarm.
 6. The body's sender passes the alarm to its keeper, and keeps to the trunk until that answers. Three in a second shut the gate for 2 to 3 s.
 
+Rules 5 and 6 were later [found to gain nothing](rules-that-earned-nothing.md), and are gone.
+
 A body goes only to the view's address of a member that is up and not behind NAT, never to a packet's source.
 
 ## What it gains

@@ -26,6 +26,8 @@ These follow from counts on a model of rented machines, and were not measured ap
 - **Senders' alarms at gates.** They are all that slows direct bodies on a line that those fill by themselves. They were not measured.
 - **Copies for a late host,** up to 500 ms of delay. On a lossy path one request in a hundred would otherwise wait for a retry.
 
+Alarms and the stall have since [been measured and deleted](rules-that-earned-nothing.md).
+
 ## The count
 
 A test counts the lengths of time that are written out in `net`, `datagram`, `flow`, `load` and the router's `health`, without their tests. It was 203 before near datagrams and 213 with them, and this brought it back to 203. The aim was half.

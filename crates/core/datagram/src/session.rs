@@ -24,10 +24,6 @@ pub struct Flags {
     pub hearing: Hearing,
     /// It has given up one of the receiver's long datagrams.
     pub has_spoilt: bool,
-    /// One of those came late, or lost many pieces.
-    pub alarms: bool,
-    /// How long ago the newest datagram that it has taken reached its machine.
-    pub held_ms: u16,
     /// It is of the control lane, and need wake nobody. Only its header says so.
     pub is_quiet: bool,
 }
@@ -284,11 +280,10 @@ fn write_text<'a>(
     Receipt { end, taken }: Receipt,
     frames: impl Iterator<Item = &'a Frame>,
 ) {
-    let bits = [flags.alarms, flags.has_spoilt, flags.is_padded, flags.has_copy, flags.wants_echo];
+    let bits = [flags.has_spoilt, flags.is_padded, flags.has_copy, flags.wants_echo];
     text.push(bits.into_iter().fold(flags.hearing as u8, |byte, bit| byte << 1 | u8::from(bit)));
     text.extend_from_slice(&end.to_le_bytes());
     text.extend_from_slice(&taken.to_le_bytes());
-    text.extend_from_slice(&flags.held_ms.to_le_bytes());
     for frame in frames {
         write_head(text, frame);
         text.extend_from_slice(&frame.body);
@@ -304,12 +299,11 @@ fn write_head(text: &mut Vec<u8>, Frame { head, body }: &Frame) {
 fn parse(text: &Bytes) -> Option<(Flags, Receipt, Vec<Frame>)> {
     let (&byte, rest) = text.split_first()?;
     let hearing =
-        *[Hearing::Unknown, Hearing::Lossless, Hearing::Lossy].get(usize::from(byte >> 5))?;
-    let [wants_echo, has_copy, is_padded, has_spoilt, alarms] =
+        *[Hearing::Unknown, Hearing::Lossless, Hearing::Lossy].get(usize::from(byte >> 4))?;
+    let [wants_echo, has_copy, is_padded, has_spoilt] =
         core::array::from_fn(|bit| byte >> bit & 1 == 1);
     let (end, rest) = rest.split_first_chunk()?;
-    let (taken, rest) = rest.split_first_chunk()?;
-    let (held, mut rest) = rest.split_first_chunk()?;
+    let (taken, mut rest) = rest.split_first_chunk()?;
     (!is_padded || text.len() <= MOST_BYTES).then_some(())?;
     let mut frames = Vec::new();
     while !rest.iter().all(|&byte| is_padded && byte == 0) {
@@ -321,17 +315,7 @@ fn parse(text: &Bytes) -> Option<(Flags, Receipt, Vec<Frame>)> {
         frames.push(Frame { head: text.slice_ref(head), body: text.slice_ref(body) });
         rest = after;
     }
-    let held_ms = u16::from_le_bytes(*held);
-    let flags = Flags {
-        wants_echo,
-        has_copy,
-        is_padded,
-        hearing,
-        has_spoilt,
-        alarms,
-        held_ms,
-        is_quiet: false,
-    };
+    let flags = Flags { wants_echo, has_copy, is_padded, hearing, has_spoilt, is_quiet: false };
     let receipt = Receipt { end: u64::from_le_bytes(*end), taken: u64::from_le_bytes(*taken) };
     Some((flags, receipt, frames))
 }
@@ -348,7 +332,7 @@ mod tests {
             let (length, most) = (rng.below(44), [1, 2, 8, 256][rng.below(4) as usize]);
             let text: Bytes = (0..length).map(|_| (rng.below(most) * rng.below(2)) as u8).collect();
             if let Some((flags, _, frames)) = parse(&text) {
-                let rest = &text[19 + frames.iter().map(packed_size).sum::<usize>()..];
+                let rest = &text[17 + frames.iter().map(packed_size).sum::<usize>()..];
                 assert!(rest.iter().all(|&byte| flags.is_padded && byte == 0));
                 with_frames += usize::from(!frames.is_empty());
             }

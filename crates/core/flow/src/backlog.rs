@@ -1,13 +1,10 @@
 //! Why transfers wait: a burst, an outage or an overload. Only an overload refuses any.
 
+use selvedge_types::spans::{MEMORY, RECENT};
 use selvedge_types::{Duration, Time};
 
-/// A line that has brought no answer of any kind for this long, while transfers wait, stands still.
-const STILL: Duration = Duration::from_secs(1);
-/// If that lasts this long it is an outage, and what was under way is lost.
+/// If a line brings no answer for this long while transfers wait, it is an outage, and what was under way is lost.
 const OUTAGE: Duration = Duration::from_secs(3);
-/// An outage's backlog has been served or given up within this time.
-const DRAINS_IN: Duration = Duration::from_secs(10);
 /// A transfer that has waited this long in a queue that moves is in a standing one, and no burst.
 const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
 /// A line may have been back for this long before a link is, since TCP repeats a dial no sooner.
@@ -60,7 +57,7 @@ impl Backlog {
     /// Notes an answer by a `line` that has a queue. Returns whether it ends an outage.
     pub fn on_heard(&mut self, now: Time, line: usize) -> bool {
         let silence = now - core::mem::replace(&mut self.heard[line], now);
-        if silence >= STILL {
+        if silence >= RECENT {
             self.moving_since = now;
         }
         if silence > OUTAGE {
@@ -72,11 +69,11 @@ impl Backlog {
     }
 
     pub fn expect(&mut self, now: Time) {
-        (self.drains_until, self.overloaded_until) = (now + DRAINS_IN, Time(0));
+        (self.drains_until, self.overloaded_until) = (now + MEMORY, Time(0));
     }
 
     pub fn is_still(&self, now: Time, line: usize) -> bool {
-        now - self.heard[line] >= STILL
+        now - self.heard[line] >= RECENT
     }
 
     /// As many wait as may, and one that has begun has waited for `bulk_wait`. It can't be refused.

@@ -1,11 +1,9 @@
 //! Whether a queue is on the process's own line, or at one destination.
 
 use super::Destination;
-use super::window::QUEUE;
+use selvedge_types::spans::{QUEUE, RECENT};
 use selvedge_types::{Duration, Time};
 
-/// For how long one destination's delay says something of the line.
-const RECENT: Duration = Duration::from_secs(1);
 /// A queue on the line delays all destinations, though not by quite the same.
 const SPREAD: u32 = 4;
 

@@ -3,13 +3,11 @@
 //! A small chunk for a near holder goes under no window, and its writer waits for only two of three
 //! holders. So nothing else would stop the queue to a slow third one from growing without end.
 
-use selvedge_types::{Duration, PeerId, Table, Time};
+use selvedge_types::spans::{MEMORY, STALLED};
+use selvedge_types::{PeerId, Table, Time};
 
-const LATE: Duration = Duration::from_millis(500);
 /// A pause makes one timed write late, and a queue makes the next one late too.
 const LATE_IN_A_ROW: u8 = 2;
-/// A write that is not answered in this time was lost.
-const LOST_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Record {
@@ -26,7 +24,7 @@ impl Laggards {
     /// Notes a small write.
     pub fn on_sent(&mut self, now: Time, peer: PeerId, request: u64) {
         let timed = &mut self.0.entry(peer).or_default().timed;
-        if timed.is_none_or(|(_, sent)| now - sent > LOST_AFTER) {
+        if timed.is_none_or(|(_, sent)| now - sent > MEMORY) {
             *timed = Some((request, now));
         }
     }
@@ -36,14 +34,14 @@ impl Laggards {
         if let Some(record) = self.0.get_mut(&peer)
             && let Some((_, sent)) = record.timed.take_if(|it| it.0 == request)
         {
-            record.late = if now - sent > LATE { record.late.saturating_add(1) } else { 0 };
+            record.late = if now - sent > STALLED { record.late.saturating_add(1) } else { 0 };
         }
     }
 
     /// Whether `peer` should get no write that can do without it, until the timed one is answered.
     pub fn is_behind(&self, now: Time, peer: PeerId) -> bool {
         self.0.get(&peer).is_some_and(|it| {
-            it.late >= LATE_IN_A_ROW && it.timed.is_some_and(|(_, sent)| now - sent <= LOST_AFTER)
+            it.late >= LATE_IN_A_ROW && it.timed.is_some_and(|(_, sent)| now - sent <= MEMORY)
         })
     }
 }

@@ -4,12 +4,11 @@
 use super::PartId;
 use super::destination::Destination;
 use alloc::collections::{BTreeMap, VecDeque};
+use selvedge_types::spans::MEMORY;
 use selvedge_types::{Duration, Table, Time};
 
 /// A part that takes longer has been in a queue.
 const SLOW: Duration = Duration::from_secs(1);
-/// For how long an arrival is of interest.
-const KEPT_FOR: Duration = Duration::from_secs(10);
 /// No link keeps a part for longer.
 const LONGEST_QUEUE: Duration = Duration::from_secs(600);
 
@@ -41,7 +40,7 @@ impl Stragglers {
         let Some((from, sent)) = flight.filter(|&(_, sent)| now - sent > SLOW) else { return };
         let arrivals = self.arrivals.entry(from).or_default();
         while arrivals.pop_back_if(|it| it.0 >= sent).is_some() {}
-        while arrivals.pop_front_if(|it| now - it.1 > KEPT_FOR).is_some() {}
+        while arrivals.pop_front_if(|it| now - it.1 > MEMORY).is_some() {}
         arrivals.push_back((sent, now));
     }
 

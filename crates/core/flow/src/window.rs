@@ -3,6 +3,7 @@
 //! The window is what the path delivers in a target time, as in FAST TCP: a round trip, so that a
 //! long line is full, and little more, so that whatever comes next waits behind a short queue.
 
+use selvedge_types::spans::{MEMORY, QUEUE};
 use selvedge_types::{Duration, Time};
 
 /// In units. The first window takes a chunk of 256 KiB in one round trip.
@@ -13,8 +14,7 @@ const PARTS_PER_WINDOW: u64 = 4;
 /// One sample raises the window to at most this many times what was under way.
 const GROWTH: u64 = 4;
 
-/// The queue that is allowed, besides the round trips in which a link mends a loss.
-pub(super) const QUEUE: Duration = Duration::from_millis(100);
+/// Besides a queue, a part is allowed the round trips in which a link mends a loss.
 const MENDING_TRIPS: u32 = 2;
 /// The queue that background work allows. It is below what other flows keep, so it yields to them.
 const BACKGROUND_QUEUE: Duration = Duration::from_millis(15);
@@ -31,8 +31,6 @@ const MOST_SHARERS: u32 = 4;
 /// Several windows on one line take each other's queues for distance. This bounds their sum.
 const LONGEST_TARGET: Duration = Duration::from_secs(1);
 
-/// For how long a path counts as congested after its window has shrunk.
-const CONGESTED_FOR: Duration = Duration::from_secs(10);
 /// A congested path is drained this often, to measure it without the window's own queue.
 pub(super) const DRAIN_INTERVAL: Duration = Duration::from_secs(8);
 
@@ -138,7 +136,7 @@ impl Window {
 
     /// Whether the path has lately been offered more than it carries.
     pub fn is_congested(&self, now: Time) -> bool {
-        self.shrunk.is_some_and(|at| now - at < CONGESTED_FOR)
+        self.shrunk.is_some_and(|at| now - at < MEMORY)
     }
 
     /// A part that was `sent` then is overdue. It may only be far back in a queue, so what takes

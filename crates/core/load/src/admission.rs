@@ -5,6 +5,7 @@
 //! callers keep back the requests whose priority is below it.
 
 use selvedge_types::request::RequestKind;
+use selvedge_types::spans::{MEMORY, QUEUE};
 use selvedge_types::{Duration, Time};
 
 /// The threshold is adjusted this often, by the shortest wait since the last time. A burst that is gone
@@ -12,7 +13,6 @@ use selvedge_types::{Duration, Time};
 const PERIOD: Duration = Duration::from_millis(40);
 /// A running peer has ticks and heartbeats far more often, so it was paused.
 const SILENCE: Duration = Duration::from_secs(1);
-const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
 /// How long a read may queue for the disk, and how many may do so on the slowest disk.
 const READ_WAIT: Duration = Duration::from_millis(200);
 const LEAST_READS: u32 = 64;
@@ -48,7 +48,7 @@ pub struct AdmissionTuning {
 impl Default for AdmissionTuning {
     fn default() -> AdmissionTuning {
         AdmissionTuning {
-            longest_wait: Duration::from_millis(100),
+            longest_wait: QUEUE,
             target_wait: Duration::from_millis(25),
             link_bytes: 24 << 20,
         }
@@ -144,7 +144,7 @@ impl Admission {
         // A peer that was far behind already is starved, and its every turn may take this long.
         if silence >= SILENCE && self.last_wait <= self.tuning.longest_wait {
             self.share = ALL;
-            self.excused_until = now + (2 * silence).min(LONGEST_EXCUSE);
+            self.excused_until = now + (2 * silence).min(MEMORY);
         }
     }
 

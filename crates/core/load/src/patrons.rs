@@ -3,10 +3,8 @@
 use crate::lobby::Lobby;
 use crate::window::{Ticket, Window};
 use alloc::collections::VecDeque;
-use selvedge_types::{Duration, Table, Time, op_id::Patron};
-
-/// Or a flood that is refused at once would seem to be small.
-const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(1);
+use selvedge_types::spans::RECENT;
+use selvedge_types::{Table, Time, op_id::Patron};
 
 /// The modest programs at one address may have this many operations together. Past it, they may
 /// be a flood in disguise.
@@ -72,7 +70,8 @@ impl Patrons {
     pub fn end(&mut self, now: Time, patron: Patron, is_served: bool) {
         match is_served {
             true => self.forget(patron),
-            false => self.failed.push_back((now + FAILURE_COUNTS_FOR, patron)),
+            // Or a flood that is refused at once would seem to be small.
+            false => self.failed.push_back((now + RECENT, patron)),
         }
     }
 
@@ -165,7 +164,7 @@ mod tests {
         assert!((1..=500).all(|who| patrons.begin(now, Patron(who))));
         (0..200).for_each(|nth| patrons.end(now, Patron(0), nth < 50));
         assert!(patrons.begin(now, Patron(1)));
-        assert!(!patrons.begin(now + FAILURE_COUNTS_FOR, Patron(0)));
+        assert!(!patrons.begin(now + RECENT, Patron(0)));
     }
 
     #[test]

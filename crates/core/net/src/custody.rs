@@ -4,10 +4,9 @@ use crate::Forward;
 use crate::ends::Ends;
 use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_types::net::Endpoint;
+use selvedge_types::spans::RECENT;
 use selvedge_types::{Bytes, Duration, PeerId, Time};
 
-/// How often the frames that are held are looked through.
-const REVIEW: Duration = Duration::from_secs(1);
 /// An end has been passed over by this time, if it is going to be.
 const HELD_FOR: Duration = Duration::from_secs(3);
 const MOST_BYTES: usize = 32 << 20;
@@ -44,7 +43,7 @@ pub struct Custody {
 impl Custody {
     pub fn hold(&mut self, ends: &Ends, held: Held) {
         if self.held.is_empty() {
-            self.review_at = held.sent + REVIEW;
+            self.review_at = held.sent + RECENT;
         }
         self.bytes += held.size();
         self.held.push_back(held);
@@ -65,7 +64,7 @@ impl Custody {
 
     /// Lets go of what it can.
     pub fn review(&mut self, now: Time, ends: &Ends) {
-        self.review_at = now + REVIEW;
+        self.review_at = now + RECENT;
         self.keep(|it| now - it.sent < HELD_FOR && !ends.has_taken(it.end, it.sent));
     }
 

@@ -28,7 +28,7 @@ pub use nat::Listing;
 pub use nat::REPORT_WITHIN;
 pub use paths::{Delivery, Notice, Paths, Reach};
 pub use remote::{BUSY, Remotes, SlowStart, Verdict, upkeep_spacing};
-pub use rtt::{BaseRtt, CommonDelay, Lateness, RttEstimator};
+pub use rtt::{BaseRtt, Lateness, RttEstimator};
 pub use selvedge_datagram as datagram;
 pub use selvedge_line::{Allowance, congestion, fec};
 pub use trunks::WIDE_AREA;

@@ -4,15 +4,12 @@ use crate::Forward;
 use crate::transport::Quality;
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Protocol, Sender};
+use selvedge_types::spans::{MEMORY, PATIENCE};
 use selvedge_types::{Cx, Duration, PeerId, RateLimit, Table, Time};
 use selvedge_view::View;
 
 /// A link that has brought nothing for this long may have been closed.
 pub const LINK_LIFE: Duration = Duration::from_secs(120);
-/// For how long frames keep off the trunks once those are in doubt for a peer.
-const BYPASS: Duration = Duration::from_secs(10);
-/// A receiver that has said nothing for this long after a frame may be cut off from its forwarder.
-const OWED_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Default)]
 struct Link {
@@ -47,7 +44,7 @@ impl Links {
         let link = self.0.entry(peer).or_default();
         (link.owed_since, link.first_window) = (None, quality.first_window);
         if sender.is_overloaded() && now < link.bypass_until {
-            link.bypass_until = now + BYPASS;
+            link.bypass_until = now + MEMORY;
         }
         core::mem::replace(&mut link.open_until, now + LINK_LIFE) <= now
     }
@@ -96,7 +93,7 @@ impl Links {
 
     /// Keeps frames for `peer` off the trunks for a while.
     pub fn bypass(&mut self, now: Time, peer: PeerId) {
-        self.0.entry(peer).or_default().bypass_until = now + BYPASS;
+        self.0.entry(peer).or_default().bypass_until = now + MEMORY;
     }
 
     pub fn is_bypassed(&self, now: Time, peer: PeerId) -> bool {
@@ -106,14 +103,14 @@ impl Links {
     /// Notes that `peer` is being passed another's frame. Returns whether its link is in doubt.
     pub fn owes(&mut self, now: Time, peer: PeerId, forward: &Forward) -> bool {
         let link = self.0.entry(peer).or_default();
-        let is_late = link.owed_since.take_if(|since| now - *since > OWED_FOR).is_some();
+        let is_late = link.owed_since.take_if(|since| now - *since > PATIENCE).is_some();
         let is_owed = match forward.protocol() {
             Some(Protocol::Request) => true,
             // Nothing answers a receipt, or a reply that a replica hands over.
             Some(Protocol::Health) => false,
             _ if matches!(forward.to, Endpoint::Relayed { .. }) => false,
             // Any other frame that closely follows the peer's own is most likely the answer to it.
-            _ => link.open_until + OWED_FOR < now + LINK_LIFE,
+            _ => link.open_until + PATIENCE < now + LINK_LIFE,
         };
         if is_owed {
             link.owed_since.get_or_insert(now);

@@ -1,6 +1,7 @@
 //! How long an answer takes on one path.
 
-use selvedge_types::{Duration, PeerId, Time};
+use selvedge_types::spans::MEMORY;
+use selvedge_types::{Duration, Time};
 
 /// The smoothed round trip, its variation and its minimum, as in RFC 9002.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,7 +60,6 @@ impl BaseRtt {
         rough_since: Some(Time::NEVER),
         is_told: false,
     };
-    const STALE: Duration = Duration::from_secs(10);
 
     /// Takes one measurement, and gives how much longer it is than the estimate.
     pub fn update(&mut self, now: Time, sample: Duration) -> Duration {
@@ -86,34 +86,7 @@ impl BaseRtt {
 
     /// Whether it should be measured again.
     pub fn is_unsure(&self, now: Time) -> bool {
-        !self.is_told && (self.rough_since.is_some() || now - self.measured > Self::STALE)
-    }
-}
-
-/// A delay that several peers show alike, and so is no single one's pause. It rises with two
-/// answers, since a process that gets few must not take a busy site for a dead one meanwhile.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CommonDelay {
-    last: Option<(PeerId, Duration)>,
-    delay: Duration,
-    measured: Time,
-}
-
-impl CommonDelay {
-    const LONGEST: Duration = Duration::from_millis(500);
-    const HALF_LIFE_MS: u128 = 1000;
-
-    /// Takes how long `peer` took to answer.
-    pub fn update(&mut self, now: Time, peer: PeerId, sample: Duration) {
-        if let Some((_, other)) = self.last.replace((peer, sample)).filter(|last| last.0 != peer) {
-            let common = (3 * sample.min(other)).min(Self::LONGEST);
-            (self.delay, self.measured) = (common.max(self.get(now) * 7 / 8), now);
-        }
-    }
-
-    /// What to allow for it.
-    pub fn get(&self, now: Time) -> Duration {
-        self.delay / (1 << ((now - self.measured).as_millis() / Self::HALF_LIFE_MS).min(16))
+        !self.is_told && (self.rough_since.is_some() || now - self.measured > MEMORY)
     }
 }
 

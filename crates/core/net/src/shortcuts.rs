@@ -7,18 +7,13 @@
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Outgoing, Protocol};
 use selvedge_types::request::{Answer, Request, RequestKind, Response};
-use selvedge_types::{Duration, PeerId, SiteId, Table, Time};
+use selvedge_types::spans::{MEMORY, RECENT};
+use selvedge_types::{PeerId, SiteId, Table, Time};
 
 /// A frame of this size fits one packet, so no window holds it back.
 const SMALL_BYTES: usize = 1200;
-/// For how long word of a lossless path counts. The next frame by the trunk brings it again.
-const BELIEVED_FOR: Duration = Duration::from_secs(10);
 /// A handshake costs about as much as the extra hops of so many frames.
 pub const WORTH_A_LINK: u8 = 6;
-/// Frames that are further apart than this are not counted together.
-const STEADY_INTERVAL: Duration = Duration::from_secs(10);
-/// Small frames follow a large one by the trunk for this long, so as not to overtake it.
-const IN_ORDER_FOR: Duration = Duration::from_secs(1);
 /// Half of the links that a process keeps open.
 const MOST_PEERS: usize = 256;
 
@@ -47,7 +42,7 @@ pub struct Shortcuts {
 
 impl Shortcuts {
     pub fn on_lossless(&mut self, now: Time, site: SiteId) {
-        self.lossless_until.insert(site, now + BELIEVED_FOR);
+        self.lossless_until.insert(site, now + MEMORY);
     }
 
     pub fn on_lossy(&mut self, site: SiteId) {
@@ -67,8 +62,8 @@ impl Shortcuts {
     ) -> Option<Shortcut> {
         self.is_lossless(now, site).then_some(())?;
         if now >= self.prune_at {
-            self.prune_at = now + STEADY_INTERVAL / 4;
-            self.uses.retain(|_, it| now - it.last < STEADY_INTERVAL);
+            self.prune_at = now + MEMORY / 4;
+            self.uses.retain(|_, it| now - it.last < MEMORY);
             self.trunked_until.retain(|_, until| now < *until);
         }
         let (envelope, mut peers) = (frame.open().ok()?, ArrayVec::from_iter([peer]));
@@ -76,7 +71,7 @@ impl Shortcuts {
         let is_for_chunk = match envelope.protocol {
             Protocol::Replication | Protocol::AntiEntropy | Protocol::Health => {
                 if !is_small {
-                    self.trunked_until.insert(peer, now + IN_ORDER_FOR);
+                    self.trunked_until.insert(peer, now + RECENT);
                 }
                 self.trunked_until.get(&peer).is_none_or(|&until| now >= until).then_some(false)?
             }

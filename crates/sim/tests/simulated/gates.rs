@@ -111,5 +111,4 @@ fn busy_processors_shut_no_gate() {
     let run = run_on(30000, "128KiB = 10", READS, 1500, "profile = 'ordinary'");
     assert!(run.report.requests[&Kind::ChunkGet].p99_ms > 100.0, "{}", run.report);
     assert!(count(&run, "body-goes-direct") > 1000);
-    assert_eq!(count(&run, "alarms-shut-gate"), 0);
 }

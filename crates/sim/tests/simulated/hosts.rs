@@ -211,15 +211,6 @@ fn roles_on_a_saturated_machine_get_owners_in_time() {
     assert!(mean <= 16.0 && over(22.0) <= 3 && over(28.0) == 0, "mean {mean:.1} of {times:.1?}");
 }
 
-/// One seed in thirty shows it.
-#[test]
-#[should_panic(expected = "a role waited over 22 s")]
-fn known_issue_roles_on_a_saturated_machine_can_wait_over_22_s() {
-    crate::support::each_seed(1..=200, |seed| {
-        assert!(seconds_on_a_saturated_machine(seed) <= 22.0, "a role waited over 22 s");
-    });
-}
-
 /// At a fiftieth of a core, the slowest requests take 9 of their 10 s. Here they take 2.
 #[test]
 fn peers_with_a_fortieth_of_a_core_serve_every_request_of_a_light_load() {

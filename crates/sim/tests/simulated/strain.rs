@@ -45,3 +45,15 @@ fn pauses_of_busy_peers_fail_no_request() {
 fn hosts_that_stand_still_for_most_of_each_second_refuse_nothing() {
     run(include_str!("../../../../scenarios/standstills.toml"), 1);
 }
+
+#[test]
+fn pauses_on_one_core_hosts_fail_no_request_and_mark_nobody_down() {
+    run(include_str!("../../../../scenarios/one-core-pauses.toml"), 1);
+}
+
+#[test]
+fn on_one_core_hosts_nothing_fails_that_is_asked_after_a_cut_has_healed() {
+    let report = run(include_str!("../../../../scenarios/one-core-cut.toml"), 1);
+    let after = &report.goodput.phases[1].all;
+    assert_eq!(after.served, after.sent, "{report}");
+}

@@ -62,7 +62,7 @@ impl Channel {
             let mut cutting =
                 long.cutting.take().unwrap_or_else(|| self.begin(cx, &long, &mut frames));
             let bytes = long.allowance.burst_bytes();
-            let burst = cutting.burst(cx.now, &mut self.session, self.address, bytes);
+            let burst = cutting.burst(&mut self.session, self.address, bytes);
             self.paced_until =
                 cx.now + long.allowance.time_for(burst.packets().len() * burst.weight);
             cx.out.datagrams.push(Datagram { frames, ..burst });
@@ -91,10 +91,10 @@ impl Channel {
                 && size <= allowance.burst_bytes() * 5 / 4
         };
         frames.extend(self.drafts.pop_if(may_ride).into_iter().flat_map(|it| it.1.frames));
-        let (flags, short) = (self.complete(cx.now, Flags::default()), frames.iter());
+        let (flags, short) = (Flags { hearing: self.hearing, ..Flags::default() }, frames.iter());
         let (number, start) =
             self.session.begin_long(flags, short.map(|it| &it.frame), &send.frame);
         frames.push(send.clone());
-        Cutting::new(cx.now, number, (start, send.frame.body.clone()), size, *allowance)
+        Cutting::new(number, (start, send.frame.body.clone()), size, *allowance)
     }
 }

@@ -5,8 +5,8 @@ use crate::Session;
 use alloc::{vec, vec::Vec};
 use selvedge_line::Allowance;
 use selvedge_line::fec::add_to_parity;
+use selvedge_types::Bytes;
 use selvedge_types::net::{Datagram, SocketAddr};
-use selvedge_types::{Bytes, Time};
 
 /// So many of the last packets wake their receiver, if the others can do without two of them.
 const WAKING_PACKETS: u16 = 3;
@@ -22,7 +22,6 @@ pub struct Cutting {
     shape: Shape,
     /// The size that each packet stands for.
     weight: usize,
-    began: Time,
     next: u16,
     /// The rows of the first group, then those of the second, and so on.
     parity: Vec<Vec<u8>>,
@@ -31,7 +30,6 @@ pub struct Cutting {
 impl Cutting {
     /// The body stands for `size` bytes.
     pub fn new(
-        now: Time,
         number: u64,
         (start, body): (Vec<u8>, Bytes),
         size: usize,
@@ -42,7 +40,7 @@ impl Cutting {
         assert!(shape.is_sound(), "a datagram of {length} bytes");
         let weight = OVERHEAD + size.div_ceil(shape.pieces.into());
         let parity = vec![Vec::new(); (shape.packets() - shape.pieces).into()];
-        Cutting { number, start, body, shape, weight, began: now, next: 0, parity }
+        Cutting { number, start, body, shape, weight, next: 0, parity }
     }
 
     pub fn is_done(&self) -> bool {
@@ -50,17 +48,10 @@ impl Cutting {
     }
 
     /// Seals the next packets, of about `bytes`. It leaves no sliver for a last burst.
-    pub fn burst(
-        &mut self,
-        now: Time,
-        session: &mut Session,
-        to: SocketAddr,
-        bytes: usize,
-    ) -> Datagram {
+    pub fn burst(&mut self, session: &mut Session, to: SocketAddr, bytes: usize) -> Datagram {
         let (shape, weight) = (self.shape, self.weight);
         let (left, usual) = (usize::from(shape.packets() - self.next), (bytes / weight).max(2));
         let count = if left <= usual * 3 / 2 { left } else { usual };
-        let waited_ms = (now - self.began).as_millis().try_into().unwrap_or(u16::MAX);
         let waking = shape.packets().saturating_sub(WAKING_PACKETS).max(shape.pieces - 1);
         // Where it can, it wakes the receiver at the end of a burst.
         let period = (UNREAD_BYTES / weight / usual).max(1) * usual;
@@ -69,7 +60,7 @@ impl Cutting {
         for place in self.next..self.next + count as u16 {
             let is_due = (usize::from(place) + 1).is_multiple_of(period) && count < left;
             session.seal_piece(&mut out, place < waking && !is_due, |out| {
-                Label { number: self.number, shape, place, waited_ms }.write(out);
+                Label { number: self.number, shape, place }.write(out);
                 self.write_share(place, out);
             });
         }

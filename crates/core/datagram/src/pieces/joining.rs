@@ -4,21 +4,18 @@ use super::{Label, Shape};
 use crate::Dropped;
 use alloc::{vec, vec::Vec};
 use selvedge_line::fec::restore;
+use selvedge_types::spans::STALLED;
 use selvedge_types::{Bytes, Duration, Time};
 
 /// A sender cuts one datagram at a time, so more are open only where packets pass each other.
 const MOST_OPEN: usize = 3;
-/// A datagram is given up when no piece has come for this long.
-const STALLED_FOR: Duration = Duration::from_millis(500);
-/// Or for this long, once those that have yet to leave can't make it whole.
+/// A datagram is given up this soon once the pieces that have yet to leave can't make it whole.
 const REORDERED_FOR: Duration = Duration::from_millis(10);
 
 /// A whole datagram.
 pub struct Joined {
     pub number: u64,
     pub text: Bytes,
-    /// How long after its first piece the last that it needed left.
-    pub waited: Duration,
     pub packets: u32,
     pub has_missed: bool,
 }
@@ -118,7 +115,7 @@ impl Joining {
         is_wanted: impl FnOnce(u64) -> bool,
     ) -> Result<Joined, Dropped> {
         let (label, share) = Label::read(piece).ok_or(Dropped::Unsound)?;
-        let Label { number, shape, place, waited_ms } = label;
+        let Label { number, shape, place } = label;
         let index = self.open.iter().position(|it| it.number == number).unwrap_or(self.open.len());
         if index == self.open.len() {
             if index == MOST_OPEN || number < self.spoilt || !is_wanted(number) {
@@ -131,22 +128,21 @@ impl Joining {
         open.add(place, share);
         if open.needed > 0 {
             let is_hopeless = open.needed > shape.packets() - open.end;
-            open.due = now + if is_hopeless { REORDERED_FOR } else { STALLED_FOR };
+            open.due = now + if is_hopeless { REORDERED_FOR } else { STALLED };
             return Err(Dropped::Piece);
         }
         let open = self.open.remove(index);
         self.open.shrink_to_fit();
         let (packets, has_missed) = (open.taken.into(), open.taken < open.end);
-        let waited = Duration::from_millis(waited_ms.into());
-        Ok(Joined { number, text: open.finish(), waited, packets, has_missed })
+        Ok(Joined { number, text: open.finish(), packets, has_missed })
     }
 
-    /// Gives up a datagram that is overdue. Says whether its pieces were lost, and did not just stop.
-    pub fn give_up(&mut self, now: Time) -> Option<bool> {
-        let open = self.open.remove(self.open.iter().position(|it| it.due <= now)?);
+    /// Gives up a datagram that is overdue, if there is one.
+    pub fn give_up(&mut self, now: Time) -> bool {
+        let Some(place) = self.open.iter().position(|it| it.due <= now) else { return false };
+        self.spoilt = self.spoilt.max(self.open.remove(place).number + 1);
         self.open.shrink_to_fit();
-        self.spoilt = self.spoilt.max(open.number + 1);
-        Some(open.needed > open.shape.packets() - open.end)
+        true
     }
 
     pub fn is_empty(&self) -> bool {

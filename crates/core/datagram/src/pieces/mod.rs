@@ -11,7 +11,6 @@
 //! | 4 | Its length |
 //! | 2, 1, 1 | How many pieces, groups, and parity pieces for each group it has |
 //! | 2 | This piece's place |
-//! | 2 | How many milliseconds after the first it left |
 //! | | Its share of the datagram, padded to the size of the others |
 
 mod cutting;
@@ -24,7 +23,7 @@ use super::{FOLLOWED, HEADER_BYTES, MOST_BYTES, TAG_BYTES};
 use selvedge_line::Allowance;
 use selvedge_line::fec::{MOST_PARITY, is_repairable, parity_for};
 
-const LABEL_BYTES: usize = 20;
+const LABEL_BYTES: usize = 18;
 /// What a piece's packet takes beyond its share.
 const OVERHEAD: usize = HEADER_BYTES + LABEL_BYTES + TAG_BYTES + FOLLOWED.len();
 /// The longest text: a body, its head, and the small frames before it.
@@ -82,7 +81,6 @@ struct Label {
     number: u64,
     shape: Shape,
     place: u16,
-    waited_ms: u16,
 }
 
 impl Label {
@@ -92,18 +90,17 @@ impl Label {
         out.extend_from_slice(&self.shape.pieces.to_le_bytes());
         out.extend_from_slice(&[self.shape.groups, self.shape.parity]);
         out.extend_from_slice(&self.place.to_le_bytes());
-        out.extend_from_slice(&self.waited_ms.to_le_bytes());
     }
 
     /// Splits a piece into its label and its share, if they agree.
     fn read(piece: &[u8]) -> Option<(Label, &[u8])> {
         let (number, rest) = piece.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
-        let (&[a, b, groups, parity, c, d, e, f], share) = rest.split_first_chunk()?;
-        let [pieces, place, waited_ms] = [[a, b], [c, d], [e, f]].map(u16::from_le_bytes);
+        let (&[a, b, groups, parity, c, d], share) = rest.split_first_chunk()?;
+        let [pieces, place] = [[a, b], [c, d]].map(u16::from_le_bytes);
         let shape = Shape { length: u32::from_le_bytes(*length), pieces, groups, parity };
         let number = u64::from_le_bytes(*number);
         let fits = shape.is_sound() && place < shape.packets() && share.len() == shape.share();
-        (fits && number < u64::MAX).then_some((Label { number, shape, place, waited_ms }, share))
+        (fits && number < u64::MAX).then_some((Label { number, shape, place }, share))
     }
 }

@@ -1,14 +1,15 @@
 //! What the windows say of the paths, for those who choose among them.
 
+use super::Flow;
 use super::flights::SLOWEST_BYTE;
-use super::{DELAY_COUNTS_FOR, Flow};
 use crate::destination::{Destination, FAR};
+use selvedge_types::spans::RECENT;
 use selvedge_types::{Duration, Time};
 
 impl Flow {
     /// How much longer than a round trip a body may be expected to take.
     pub fn delay(&self, now: Time, to: Destination) -> Duration {
-        let path = self.paths.get(&to).filter(|path| now - path.moved.0 < DELAY_COUNTS_FOR);
+        let path = self.paths.get(&to).filter(|path| now - path.moved.0 < RECENT);
         path.map_or(Duration::ZERO, |path| path.delay) + self.wait(now, to)
     }
 

@@ -6,10 +6,9 @@ use crate::destination::{Destination, FAR};
 use crate::window::{Class, Sample, Window};
 use alloc::vec::Vec;
 use selvedge_types::net::{LONGEST_STALL, WIDE_AREA};
+use selvedge_types::spans::STALLED;
 use selvedge_types::{Duration, PeerId, Time};
 
-/// A part is given up for lost after this, and four times what parts have lately taken.
-const LEAST_STALL: Duration = Duration::from_millis(500);
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
 pub(super) const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 /// Unless a small chunk is announced, so much of its time is put down to its disk.
@@ -99,8 +98,8 @@ impl Flow {
         let overdue = now + stall(&self.paths[&flight.to].account.window, flight.totals[1]);
         // A peer that has stopped must not hold up the others for as long.
         let on_line = now
-            + LEAST_STALL / 2
-            + 2 * self.lines[flight.to.line()].window.taken().unwrap_or(LEAST_STALL / 4);
+            + STALLED / 2
+            + 2 * self.lines[flight.to.line()].window.taken().unwrap_or(STALLED / 4);
         flight.charged = [Some(overdue), Some(on_line.min(overdue))];
         self.enter(id, flight);
         overdue
@@ -267,7 +266,7 @@ impl Flow {
             let is_still = is_still
                 || !flight.is_sure
                     && self.latest_arrived <= flight.sent
-                    && now - self.line_moved.max(flight.sent) <= LEAST_STALL;
+                    && now - self.line_moved.max(flight.sent) <= STALLED;
             let accounts = [
                 (&mut path.account, false, true),
                 (&mut self.lines[flight.to.line()], is_still, is_line_late),
@@ -296,5 +295,5 @@ impl Flow {
 /// How long nothing may arrive before a part that had `total` bytes ahead of it is overdue.
 fn stall(window: &Window, total: u64) -> Duration {
     let unmeasured = SLOWEST_BYTE * total.min(u32::MAX.into()) as u32;
-    (LEAST_STALL + window.taken().map_or(unmeasured, |taken| 4 * taken)).min(LONGEST_STALL)
+    (STALLED + window.taken().map_or(unmeasured, |taken| 4 * taken)).min(LONGEST_STALL)
 }

@@ -18,9 +18,6 @@ use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, BTreeSet};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
-/// A destination's queueing delay counts against it for this long.
-const DELAY_COUNTS_FOR: Duration = Duration::from_secs(1);
-
 /// Each stage may take half of a window whatever the other does, so a small chunk does not wait
 /// for a large download, and new transfers don't starve those that have begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

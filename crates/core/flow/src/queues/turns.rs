@@ -1,10 +1,11 @@
 //! Which waiting transfer goes next, and which is refused.
 
-use super::{DELAY_COUNTS_FOR, Flow, Path, Stage};
+use super::{Flow, Path, Stage};
 use crate::backlog::Waiter;
 use crate::destination::{Destination, FAR};
 use crate::window::Class;
 use alloc::collections::BTreeMap;
+use selvedge_types::spans::RECENT;
 use selvedge_types::{Duration, Time};
 
 /// In units: a chunk of up to 256 KiB.
@@ -22,17 +23,17 @@ impl Flow {
     /// A line that carries only one slow destination's parts seems as slow, and that destination's
     /// older transfers then take all its room. So now and then an idle one may show that it is not.
     fn is_due_a_pass(&self, now: Time, to: Destination) -> bool {
-        let is_idle = |it: &Path| it.account.total() == 0 && now - it.arrived >= DELAY_COUNTS_FOR;
+        let is_idle = |it: &Path| it.account.total() == 0 && now - it.arrived >= RECENT;
         self.class == Class::Foreground
             && now >= self.next_pass[to.line()]
-            && now - self.line_moved < DELAY_COUNTS_FOR
+            && now - self.line_moved < RECENT
             && self.paths.get(&to).is_none_or(is_idle)
     }
 
     /// A part is about to go to `to`, which uses up the pass if it needs that.
     pub(super) fn take_pass(&mut self, now: Time, to: Destination, stage: Stage) {
         if !self.fits(now, to, stage) && self.is_due_a_pass(now, to) {
-            self.next_pass[to.line()] = now + DELAY_COUNTS_FOR;
+            self.next_pass[to.line()] = now + RECENT;
         }
     }
 
@@ -71,7 +72,7 @@ impl Flow {
         let has_older = |other: &Destination| {
             let path = &self.paths[other];
             (*other == to || path.account.has_room(now, Stage::Bulk, true))
-                && now - path.arrived < DELAY_COUNTS_FOR
+                && now - path.arrived < RECENT
                 && path.waiting[Stage::Bulk as usize].range(fresh..id).next().is_some_and(
                     |(id, &since)| self.short.contains(id) || self.backlog.goes_first(now, since),
                 )
@@ -188,7 +189,7 @@ impl Flow {
     /// The age of the oldest transfer that has begun, and waits in a queue that moves.
     fn bulk_wait(&self, now: Time) -> Duration {
         let paths = self.queued.iter().map(|to| &self.paths[to]);
-        let moving = paths.filter(|path| now - path.arrived < DELAY_COUNTS_FOR);
+        let moving = paths.filter(|path| now - path.arrived < RECENT);
         let oldest = moving.filter_map(|it| it.waiting[Stage::Bulk as usize].first_key_value());
         oldest.map(|(_, &since)| now - since).max().unwrap_or_default()
     }

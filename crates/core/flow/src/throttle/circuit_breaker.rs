@@ -1,9 +1,7 @@
 //! Keeps requests from a peer that does not answer.
 
+use selvedge_types::spans::QUEUE;
 use selvedge_types::{Duration, Time};
-
-/// The breaker trips when an answer is this long overdue, or the link fails.
-const TRIPS_AFTER: Duration = Duration::from_millis(100);
 
 /// Closed while the peer answers. Once tripped it is half open: one trial request passes, and opens
 /// it until the next trial. Any answer closes it.
@@ -26,7 +24,7 @@ impl CircuitBreaker {
 
     /// Notes a request whose answer is `due` then. If it is a trial, returns when the next may go.
     pub fn on_sent(&mut self, now: Time, due: Time, send_interval: Duration) -> Option<Time> {
-        let is_trial = self.is_link_broken || self.silence(now) > TRIPS_AFTER;
+        let is_trial = self.is_link_broken || self.silence(now) > QUEUE;
         self.due = self.due.min(due);
         is_trial.then(|| {
             self.open_until = now + self.trial_interval(now, send_interval);

@@ -6,17 +6,15 @@
 
 mod choice;
 
-use crate::remote::MEMORY;
 use crate::{Forward, Leg, PathMessage, Remotes};
 use alloc::collections::{BTreeMap, VecDeque};
 pub use choice::Origin;
 use choice::{Choice, SearchStep};
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
+use selvedge_types::spans::{MEMORY, PATIENCE};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
-/// The time between the steps of a search. The first tries only the ways that are known.
-const STEP: Duration = Duration::from_millis(250);
 const STEPS: u8 = 4;
 /// How long the last step waits. A probe may need two handshakes.
 const LAST_WAIT: Duration = Duration::from_millis(1500);
@@ -26,8 +24,6 @@ const RECHECK: Duration = Duration::from_secs(2);
 const REST: Duration = Duration::from_secs(1);
 /// A refused dial mostly means a crash, and a view will have said so in this time.
 const CRASH_NEWS: Duration = Duration::from_secs(1);
-/// A detour is checked only while it is used, so after this long unused its link may have healed.
-const IDLE: Duration = Duration::from_secs(10);
 /// A peer that is cut off from everyone must not answer that with a flood.
 pub const MOST_SEARCHES: usize = 16;
 
@@ -83,7 +79,7 @@ impl Detours {
     }
 
     fn in_use(&self, now: Time) -> impl Iterator<Item = &Path> {
-        self.paths.values().filter(move |path| path.via.is_some() && now - path.used < IDLE)
+        self.paths.values().filter(move |path| path.via.is_some() && now - path.used < MEMORY)
     }
 
     pub fn on_view(&mut self, cx: &Cx, view: &View) {
@@ -256,7 +252,7 @@ impl Detours {
                 let turn = SearchStep {
                     step: search.steps,
                     is_sure,
-                    is_strained: is_sparing || timeout_slack > STEP,
+                    is_strained: is_sparing || timeout_slack > PATIENCE,
                     is_sparse,
                 };
                 let tried = search.choice.forwarders(view, origin, path.peer, known, turn, cx.rng);
@@ -267,10 +263,10 @@ impl Detours {
             search.steps += 1;
             // A detour is longer than a link, and one that works should not be searched past.
             let wait = match search.steps {
-                1 if path.via.is_some() => 2 * STEP,
+                1 if path.via.is_some() => 2 * PATIENCE,
                 1 if path.is_refused => Duration::ZERO,
                 STEPS => LAST_WAIT,
-                _ => STEP,
+                _ => PATIENCE,
             };
             search.next = cx.now + wait + timeout_slack;
             true

@@ -1,27 +1,20 @@
-//! The one peer of a site that gathers its trunks' allowances, and counts alarms against them.
+//! The one peer of a site that gathers its trunks' allowances.
 
 use super::{Allowance, GateMessage, TABLE_INTERVAL};
 use crate::PathMessage;
 use alloc::collections::BTreeMap;
 use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::spans::MEMORY;
 use selvedge_types::{Cx, Duration, SiteId, Time};
 
-/// For how long a report counts, and its sender is sent tables.
-const REPORT_LASTS: Duration = Duration::from_secs(10);
-/// Three alarms within this time shut a gate.
-const ALARMS_WITHIN: Duration = Duration::from_secs(1);
-const SHUT_FOR: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(3)];
 /// The least time between two tables for all.
 const NEWS_INTERVAL: Duration = Duration::from_millis(50);
 const MOST_LISTENERS: usize = 4096;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Gate {
     allowance: Allowance,
     until: Time,
-    /// Until when the last two alarms count.
-    alarms: [Time; 2],
-    shut_until: Time,
 }
 
 #[derive(Clone, Default)]
@@ -34,38 +27,24 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn allowance(&self, now: Time, site: SiteId) -> Option<Allowance> {
-        let gate = self.gates.get(&site).filter(|it| (it.shut_until..it.until).contains(&now))?;
+        let gate = self.gates.get(&site).filter(|it| now < it.until)?;
         Some(gate.allowance)
     }
 
     pub fn on_report(&mut self, now: Time, site: SiteId, allowance: Allowance) {
         self.has_shut |=
             allowance.bytes() == 0 && self.allowance(now, site).is_some_and(|it| it.bytes() > 0);
-        let gate = self.gates.entry(site).or_default();
-        (gate.allowance, gate.until) = (allowance, now + REPORT_LASTS);
+        self.gates.insert(site, Gate { allowance, until: now + MEMORY });
     }
 
-    pub fn on_alarm(&mut self, cx: &mut Cx, site: SiteId) {
-        let gate = self.gates.entry(site).or_default();
-        if cx.now < gate.alarms[0] && cx.now >= gate.shut_until {
-            cx.mark("alarms-shut-gate");
-            gate.shut_until = cx.now + cx.rng.between(SHUT_FOR[0], SHUT_FOR[1]);
-            self.has_shut = true;
-        }
-        gate.alarms = [gate.alarms[1], cx.now + ALARMS_WITHIN];
-    }
-
-    /// Sends `listener` tables for a while. It gets one at once if it is new, or `is_waiting`.
-    pub fn listen(&mut self, cx: &mut Cx, listener: Endpoint, is_waiting: bool) {
+    /// Sends `listener` tables for a while. It gets one at once if it is new.
+    pub fn listen(&mut self, cx: &mut Cx, listener: Endpoint) {
         if self.listeners.is_empty() {
             self.told = cx.now;
         }
         let has_room =
             self.listeners.len() < MOST_LISTENERS || matches!(listener, Endpoint::Peer(_));
-        if !has_room
-            || self.listeners.insert(listener, cx.now + REPORT_LASTS).is_none()
-            || is_waiting
-        {
+        if !has_room || self.listeners.insert(listener, cx.now + MEMORY).is_none() {
             cx.send(listener, Lane::Control, &self.table(cx.now));
         }
     }

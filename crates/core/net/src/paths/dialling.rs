@@ -1,8 +1,8 @@
 //! Keeps new links within [their budget](crate::remote::Dials).
 
+use super::way::keeps_own_link;
 use super::{Notice, Paths};
 use crate::message::is_write;
-use selvedge_types::net::Protocol;
 use selvedge_types::{Cx, PeerId};
 use selvedge_view::View;
 
@@ -37,10 +37,7 @@ impl Paths {
                 cx.out.sends.push(send);
                 continue;
             }
-            // Failure detection and views keep their own links.
-            let is_control = send.frame.open().is_ok_and(|it| {
-                matches!(it.protocol, Protocol::Detector | Protocol::Membership | Protocol::Follow)
-            });
+            let is_control = send.frame.open().is_ok_and(|it| keeps_own_link(it.protocol));
             // A write needs the very holders that it names, where a read can turn to another.
             let is_free =
                 is_open || is_control || is_write(&send.frame) || self.dials.has_begun(now, peer);

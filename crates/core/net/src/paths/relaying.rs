@@ -141,7 +141,7 @@ impl Paths {
             return None;
         }
         match view.peer_at(forward.from) {
-            Some(peer) => self.ends.heard(cx.now, peer, envelope.sender),
+            Some(peer) => self.ends.heard(cx.now, peer),
             // The answer to a client goes straight back to the relay.
             None => self.bypass(cx.now, view, relay),
         }

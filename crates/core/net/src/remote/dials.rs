@@ -8,9 +8,6 @@ use alloc::vec::Vec;
 use selvedge_types::net::{LATE, Outgoing};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
-/// Dials are so many times the hosts' delay apart, up to the limit.
-const DELAYS_APART: u32 = 8;
-const LONGEST_REST: Duration = Duration::from_secs(2);
 /// A dial has ended within this time, and frames wait no longer for one to begin.
 const DIAL_LIFE: Duration = Duration::from_secs(5);
 /// A link for which this much waits is worth its handshake.
@@ -90,7 +87,7 @@ impl Dials {
     }
 
     fn rest(&mut self, now: Time, delay: Duration) {
-        self.next = now + (delay.max(LATE / 4) * DELAYS_APART).min(LONGEST_REST);
+        self.next = now + super::rest(delay.max(LATE / 2));
     }
 
     /// Drops the frames of a peer whose turn has not come in time.

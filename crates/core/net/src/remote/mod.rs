@@ -5,26 +5,24 @@
 //! [`BUSY`] and [`LATE`].
 
 mod dials;
-mod share;
-mod stalls;
 mod starting;
 
 pub(crate) use dials::Dials;
-use selvedge_types::net::{LATE, Protocol, Sender};
+use selvedge_types::net::{LATE, Sender};
+use selvedge_types::spans::{MEMORY, STALLED};
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
 use selvedge_view::View;
-use share::Share;
-pub(crate) use stalls::Hosts;
-use stalls::Silences;
 pub use starting::SlowStart;
 
 /// A host that keeps frames waiting this long has a queue that matters, since an operation meets several.
 pub const BUSY: Duration = Duration::from_millis(15);
-/// For how long a sign of a busy host counts. Such a host can be silent for seconds.
-pub(crate) const MEMORY: Duration = Duration::from_secs(15);
 /// This process's own delay fades over this long, so that work which it has put off returns by degrees.
 const OWN_FADES: Duration = Duration::from_secs(4);
 
+/// An exchange waits at both ends, and one wait can be twice the mean.
+const QUEUES_IN_AN_EXCHANGE: u32 = 4;
+/// Work that can wait still gets a turn this often, so that copies are restored under any load.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 /// All members together remind a late peer of one kind of upkeep this often.
 const REMINDERS_APART: Duration = Duration::from_millis(100);
 /// However large the roster, a peer has only some hundred fellows.
@@ -74,9 +72,8 @@ pub struct Remotes {
     /// The same for the last frame from each site. Its other peers may share that one's host or line.
     sites: Table<SiteId, Reading>,
     pub(crate) starting: SlowStart,
-    pub(crate) hosts: Hosts,
-    silences: Silences,
-    share: Share,
+    /// Until when hosts in general count as short of CPU.
+    pub(crate) busy_until: Time,
 }
 
 impl Remotes {
@@ -87,11 +84,8 @@ impl Remotes {
     }
 
     /// Notes this process's own delay as it takes a frame.
-    pub(crate) fn on_frame(&mut self, now: Time, own: Sender, protocol: Protocol) {
-        use Protocol::{AntiEntropy, Health, Path, Repair};
-        if !matches!(protocol, AntiEntropy | Repair | Health | Path) {
-            self.share.on_frame(now);
-        }
+    pub(crate) fn on_frame(&mut self, now: Time, own: Sender) {
+        self.on_queue(now, own.delay());
         if own.delay_ms > 0 && own.delay() > self.own(now) {
             self.own = Reading { delay: own.delay(), at: now };
         }
@@ -113,17 +107,21 @@ impl Remotes {
             self.sites.remove(&member.site);
         }
         // Late answers alone may be a full line's.
-        if self.is_large && self.is_lateness_common(now) {
-            self.hosts.on_queue(now, sender.delay());
+        if self.is_lateness_common(now) {
+            self.on_queue(now, sender.delay());
         }
     }
 
-    /// This process has read or sent a packet that had waited for it `since` then.
-    pub(crate) fn on_wait(&mut self, now: Time, since: Time) {
-        self.hosts.on_wait(now, now - since);
-        if self.is_large {
-            self.hosts.on_queue(now, now - since);
+    /// A host has kept a packet waiting so long. If it is short of CPU, so are others like it.
+    pub(crate) fn on_queue(&mut self, now: Time, wait: Duration) {
+        if self.is_large && wait >= BUSY {
+            self.busy_until = now + MEMORY;
         }
+    }
+
+    /// Whether lateness and loss are put down to hosts. A trunk would cost those three times as much.
+    pub(crate) fn are_hosts_busy(&self, now: Time) -> bool {
+        now < self.busy_until
     }
 
     /// Answers from all peers have lately been this late on average.
@@ -134,11 +132,6 @@ impl Remotes {
     /// Whether that makes one more late answer no news.
     pub(crate) fn is_lateness_common(&self, now: Time) -> bool {
         self.common.faded(now, OWN_FADES) > LATE
-    }
-
-    /// Notes that an answer from `site` is overdue, and says whether a stall explains it.
-    pub(crate) fn is_stall(&mut self, now: Time, site: SiteId) -> bool {
-        self.silences.is_stall(now, site) || self.hosts.has_stalled(now)
     }
 
     /// This process's recent delay.
@@ -157,6 +150,18 @@ impl Remotes {
         let site = site.and_then(|site| self.sites.get(&site));
         let others = self.peers.get(&peer).into_iter().chain(site);
         others.map(|it| it.faded(now, MEMORY)).fold(least, Duration::max)
+    }
+
+    /// What the hosts may add to an exchange with `peer`.
+    pub(crate) fn queues(&self, now: Time, view: &View, peer: PeerId) -> Duration {
+        QUEUES_IN_AN_EXCHANGE * self.delay(now, view, peer)
+    }
+
+    /// The same for any exchange of a process at this `site`.
+    pub(crate) fn queues_at_home(&self, now: Time, site: Option<SiteId>) -> Duration {
+        let site = site.and_then(|site| self.sites.get(&site));
+        let delay = site.map_or(Duration::ZERO, |it| it.faded(now, OWN_FADES)).max(self.own(now));
+        (QUEUES_IN_AN_EXCHANGE * delay).min(STALLED)
     }
 
     /// Judges an exchange with `peer`.
@@ -189,10 +194,16 @@ impl Remotes {
         self.delay(now, view, peer) > LATE
     }
 
-    /// How long background work must rest after an exchange with `peer`, to keep to its share.
+    /// How long background work must rest after an exchange with `peer`.
     pub fn rest(&self, now: Time, view: &View, peer: PeerId) -> Duration {
-        self.share.rest(self.delay(now, view, peer))
+        rest(self.delay(now, view, peer))
     }
+}
+
+/// The time between two turns of work that nobody waits for, at this `delay`. It is next to nothing
+/// on a prompt host, and eight delays on a late one.
+fn rest(delay: Duration) -> Duration {
+    (delay * 8).mul_f32(delay.div_duration_f32(LATE).min(1.0)).min(LONGEST_REST)
 }
 
 #[cfg(test)]
@@ -204,13 +215,9 @@ mod tests {
     }
 
     #[test]
-    fn silence_at_many_sites_or_after_its_own_pause_is_a_stall_but_not_for_long() {
-        let mut remotes = Remotes::default();
-        let looks = [(0, 1), (10, 2), (20, 1), (30, 3), (40, 1), (1500, 1), (3000, 4)];
-        let stalls = looks.map(|(ms, site)| remotes.is_stall(at(ms), SiteId(site)));
-        assert_eq!(stalls, [false, false, false, true, true, false, false]);
-        remotes.on_wait(at(9000), at(8500));
-        assert!(remotes.is_stall(at(9001), SiteId(1)) && !remotes.is_stall(at(10_500), SiteId(1)));
+    fn work_that_can_wait_rests_longer_the_later_the_host() {
+        let rests = [0, 5, 50, 100, 5000].map(|ms| rest(Duration::from_millis(ms)).as_secs_f32());
+        assert_eq!(rests.map(|it| (1000.0 * it).round() as u32), [0, 4, 400, 800, 2000]);
     }
 
     #[test]

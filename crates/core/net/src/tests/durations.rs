@@ -5,7 +5,7 @@ extern crate std;
 use std::{fs, path::Path};
 
 /// A new rule deletes what it replaces, so lower this and never raise it.
-const MOST: usize = 202;
+const MOST: usize = 144;
 
 /// The lengths of time that are written out in or below `path`, but for those of tests.
 fn count(path: &Path) -> usize {
@@ -26,7 +26,14 @@ fn count(path: &Path) -> usize {
 #[test]
 fn the_time_constants_of_paths_and_flow_control_only_get_fewer() {
     let core = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    let crates = ["net/src", "datagram/src", "flow/src", "load/src", "router/src/health"];
+    let crates = [
+        "net/src",
+        "datagram/src",
+        "flow/src",
+        "load/src",
+        "router/src/health",
+        "types/src/spans.rs",
+    ];
     let found: usize = crates.into_iter().map(|it| count(&core.join(it))).sum();
     assert!(found <= MOST, "{found} time constants, where there were {MOST}");
 }

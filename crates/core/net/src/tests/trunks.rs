@@ -1,7 +1,7 @@
 //! Frames between distant sites.
 
 use super::mesh::{CLIENT, FIRST_WINDOW, Mesh, endpoint};
-use crate::{CommonDelay, Delivery, Notice, PathMessage, trunks};
+use crate::{Delivery, Notice, PathMessage, trunks};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Sender};
 use selvedge_types::request::RequestKind;
@@ -173,21 +173,6 @@ fn a_swallowed_write_is_reported_to_its_caller_and_never_sent_twice() {
 }
 
 #[test]
-fn an_overloaded_end_is_spared_until_it_has_recovered() {
-    let Trunk { mut mesh, near, far, from, to } = warm();
-    let send = |mesh: &mut Mesh| {
-        mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
-        mesh.run(1100).bodies
-    };
-    mesh.overloaded.insert(far[0]);
-    send(&mut mesh);
-    assert_eq!(send(&mut mesh), chain(&[from, near[0], far[1], to]));
-    mesh.overloaded.clear();
-    mesh.run(2000);
-    assert_eq!(send(&mut mesh), chain(&[from, near[0], far[0], to]));
-}
-
-#[test]
 fn an_end_that_is_cut_from_the_receiver_goes_round() {
     let Trunk { mut mesh, far, from, to, .. } = warm();
     mesh.net.cut(far[0], to);
@@ -320,16 +305,6 @@ fn an_absurd_distance_in_a_pong_is_ignored() {
     mesh.send(0, endpoint(1), RequestKind::Ping, BODY);
     mesh.run(500);
     assert_eq!(only_delivery(&mut mesh, 1).frame.body, BODY);
-}
-
-#[test]
-fn a_delay_counts_once_two_peers_show_it_and_then_wears_off() {
-    let (mut delay, late) = (CommonDelay::default(), Duration::from_millis(50));
-    (0..3).for_each(|_| delay.update(Time(0), PeerId(1), late));
-    assert_eq!(delay.get(Time(0)), Duration::ZERO);
-    delay.update(Time(0), PeerId(2), late);
-    assert!(delay.get(Time(0)) > late);
-    assert!(delay.get(Time(0) + Duration::from_secs(8)) < late / 50);
 }
 
 #[test]
