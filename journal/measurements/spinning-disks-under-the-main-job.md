@@ -33,5 +33,7 @@ A read is a block of the index and a body. 7 KB is about the body's two pages, l
 
 ## What is not modelled
 
+This was [mended later](../decisions/tools/terabytes-without-their-bytes.md).
+
 The simulator does not hold 80 TB, and no outage of two hours was run. Stand-ins can't do it as they are. A stand-in takes 28 bytes of its segment, and the store and the cache count those. So no cache fills, a refill joins a whole segment's reads into one, and the modelled head finds thousands of chunks on one track.
 Files would have to give a stand-in its full length, and holders would have to start with their segments made, since a peer's million chunks are too many to write through the protocol.

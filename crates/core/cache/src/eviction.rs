@@ -118,7 +118,8 @@ impl Cache {
     pub(crate) fn on_copied(&mut self, cx: &mut Cx, hash: Hash, from: Place, body: Option<Bytes>) {
         self.eviction.copying -= 1;
         // In a damaged file these may be another chunk's bytes, which no takedown would find again.
-        let is_kept = |body: &Bytes| self.is_in(&hash, from.segment) && Hash::of(body) == hash;
+        let is_kept =
+            |body: &Bytes| self.is_in(&hash, from.segment) && cx.probe.name_of(body) == hash;
         if let Some(body) = body.filter(is_kept) {
             self.places.remove(&hash);
             self.enqueue(cx.now, Queue::Main, hash, body);

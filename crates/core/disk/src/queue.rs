@@ -102,6 +102,10 @@ pub struct DiskQueue {
     ended: Time,
     took: Duration,
     took_each: Duration,
+    /// A moving mean of how long each spare operation has held up the next, with all that came
+    /// between. And when the last such turn began, with its operations, if it left any waiting.
+    spare_each: Duration,
+    spare_turn: Option<(Time, u32)>,
     /// What a seek adds to a turn. That is less than the delay if the disk does several at once.
     per_seek: Duration,
     bytes_per_s: Option<u64>,
@@ -178,6 +182,7 @@ impl DiskQueue {
 
     /// Starts the spare work that can't wait any longer.
     pub fn expedite(&mut self, cx: &mut Cx, is_urgent: impl Fn(DiskTag) -> bool) {
+        self.spare_turn = None;
         for (tag, op) in core::mem::take(&mut self.waiting[Need::Spare as usize]) {
             if is_urgent(tag) { self.start(cx, tag, op) } else { self.push(Need::Spare, tag, op) }
         }
@@ -188,6 +193,11 @@ impl DiskQueue {
             true => BUSY_TURN.max(self.delay * if self.requests_seek_twice { 9 } else { 7 } / 4),
             false => QUIET_TURN.max(self.delay * 4),
         }
+    }
+
+    /// What a small operation takes on the idle disk.
+    pub fn delay(&self) -> Duration {
+        self.delay
     }
 
     fn bandwidth(&self) -> u64 {
@@ -204,7 +214,12 @@ impl DiskQueue {
     /// About how long the spare work that is queued will take.
     pub fn backlog(&self, now: Time) -> Duration {
         let count = self.waiting[Need::Spare as usize].len() as u32;
-        self.took_each * count * if now < self.busy_until { 3 } else { 1 }
+        count
+            * if now < self.busy_until {
+                self.spare_each.max(self.took_each * 3)
+            } else {
+                self.took_each
+            }
     }
 
     fn has(&self, need: Need) -> bool {
@@ -258,6 +273,12 @@ impl DiskQueue {
                 op = slice(op, 0..most);
             }
             self.run(cx, tag, op, true);
+        }
+        if need == Need::Spare {
+            let turn = self.has(need).then_some((cx.now, self.turn.operations));
+            if let Some((began, operations)) = core::mem::replace(&mut self.spare_turn, turn) {
+                self.spare_each = (self.spare_each * 7 + (cx.now - began) / operations.max(1)) / 8;
+            }
         }
     }
 

@@ -269,11 +269,12 @@ impl Home {
             self.serve(cx, reader, hash, bytes.clone(), source);
             source = Source::Kept;
         }
-        self.cache.insert(cx.now, hash, bytes);
+        self.cache.insert(cx.now, hash, cx.probe.padded(bytes));
         None
     }
 
     fn serve(&mut self, cx: &mut Cx, reader: Reader, hash: Hash, bytes: Bytes, source: Source) {
+        let bytes = cx.probe.unpadded(bytes);
         let CacheCounters { hits, misses, hit_bytes, miss_bytes } = &mut self.counters;
         let (reads, sum) =
             if source == Source::Kept { (hits, hit_bytes) } else { (misses, miss_bytes) };

@@ -4,6 +4,7 @@
 
 use clap::Parser;
 use rayon::prelude::*;
+use selvedge_types::{Bytes, Hash};
 use std::path::PathBuf;
 
 /// Leaves the numbers below this to the segments that the folder has.
@@ -26,8 +27,8 @@ fn main() -> std::io::Result<()> {
     (0..count.div_ceil(names)).into_par_iter().try_for_each(|at| {
         let numbers = at * names..count.min((at + 1) * names);
         let bodies = numbers.map(|it| it.to_le_bytes().repeat(size.div_ceil(8)).into());
-        let files =
-            selvedge_store::segment_files(FIRST_SEGMENT + at as u32, &Vec::from_iter(bodies));
+        let chunks = Vec::from_iter(bodies.map(|body: Bytes| (Hash::of(&body), body)));
+        let files = selvedge_store::segment_files(FIRST_SEGMENT + at as u32, &chunks);
         files
             .iter()
             .try_for_each(|(name, parts)| std::fs::write(dir.join(name.as_str()), parts.concat()))

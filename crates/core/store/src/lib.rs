@@ -13,11 +13,9 @@ mod space;
 mod tuning;
 
 pub use bandwidth::Bandwidth;
-#[cfg(feature = "testing")]
-pub use segments::segment_files;
 pub use segments::{
     Extent, IndexBudget, Known, Loading, Place, Presence, SegmentNotice, Segments, Span, Stats,
-    Summary, has_segment, records_in,
+    Summary, has_segment, records_in, segment_files,
 };
 #[cfg(feature = "testing")]
 pub use selvedge_disk::testing;

@@ -61,6 +61,8 @@ pub struct IndexTuning {
     pub sorted_names: usize,
     /// A manifest is written once a start would have to read so many segments.
     pub replay_segments: usize,
+    /// Runs are copied into spare memory if the disk takes this long over a small operation.
+    pub slow_seek: Duration,
 }
 
 impl Default for IndexTuning {
@@ -74,6 +76,7 @@ impl Default for IndexTuning {
             cached_names: 1 << 16,
             sorted_names: 1 << 26,
             replay_segments: 256,
+            slow_seek: Duration::from_millis(3),
         }
     }
 }
@@ -90,6 +93,7 @@ impl IndexTuning {
             cached_names: rng.pick(&[1, 30]),
             sorted_names: rng.pick(&[40, 1 << 26]),
             replay_segments: rng.pick(&[2, 256]),
+            slow_seek: rng.clone().pick(&[Duration::ZERO, Duration::MAX, Duration::MAX]),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The switches through which a simulation looks into the core and steers it.
 
-use crate::Scale;
+use crate::{Bytes, Hash, Scale, stand_in};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// All off by default, as on a live peer.
@@ -25,6 +25,10 @@ pub struct Probe {
     // and the core judges some things by their length. The simulator turns it on for large runs.
     // The gain is not measured. See journal/decisions/tools/modelling-the-internet.md.
     pub stand_ins: bool,
+    /// Whether a stand-in takes its whole size in a file.
+    // Makes segments, caches and seeks those of real data. Off, since the zeros cost a simulation
+    // time. `held` turns it on. See journal/decisions/tools/terabytes-without-their-bytes.md.
+    pub pads: bool,
 }
 
 impl Probe {
@@ -36,12 +40,28 @@ impl Probe {
 
     /// Whether `body` only stands for a larger one.
     pub fn is_stand_in(&self, body: &[u8]) -> bool {
-        self.stand_ins && crate::stand_in::size(body).is_some()
+        self.stand_ins && stand_in::size(body).is_some()
     }
 
     /// The size of `body`, or the size that it stands for.
     pub fn size_of(&self, body: &[u8]) -> u32 {
-        self.stand_ins.then(|| crate::stand_in::size(body)).flatten().unwrap_or(body.len() as u32)
+        self.stand_ins.then(|| stand_in::size(body)).flatten().unwrap_or(body.len() as u32)
+    }
+
+    /// `body` as it goes into a file.
+    pub fn padded(&self, body: Bytes) -> Bytes {
+        if self.pads { stand_in::padded(body) } else { body }
+    }
+
+    /// The body that lay in a file as `stored`.
+    pub fn unpadded(&self, stored: Bytes) -> Bytes {
+        let bare = self.pads.then(|| stand_in::unpadded(&stored)).flatten();
+        bare.map(Bytes::copy_from_slice).unwrap_or(stored)
+    }
+
+    /// The name of that body.
+    pub fn name_of(&self, stored: &[u8]) -> Hash {
+        Hash::of(self.pads.then(|| stand_in::unpadded(stored)).flatten().unwrap_or(stored))
     }
 
     /// Each seed enables about a quarter of the rare branches.

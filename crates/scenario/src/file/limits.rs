@@ -147,7 +147,7 @@ impl Scenario {
 
     fn validate_load(&self, table: &Table, load: &Load) -> Checked {
         table.within("rate", load.rate, 0.0..=1e7)?;
-        table.within("preload_chunks", load.preload_chunks, 0..=MOST_KEYS)?;
+        table.within("preload_chunks", load.preload_chunks, 0..=10 * MOST_KEYS)?;
         table.weights("mix", &load.mix.weights())?;
         let has_roles = self.fabric.roles > 0 || load.mix.role_read + load.mix.role_write == 0.0;
         table.require(has_roles, "mix", "has role requests, but `fabric.roles` is 0")?;

@@ -16,6 +16,8 @@ pub enum Bodies {
     Real,
     /// 28 bytes that state the size they stand for. See [`nominal_len`].
     StandIn,
+    /// Such stand-ins, of which the holders start with [all but a sample](crate::Workload::held).
+    Held,
 }
 
 /// The size that `bytes` stands for if it is a stand-in, and otherwise its length.
@@ -40,7 +42,7 @@ impl Mint {
     pub fn new(bodies: Bodies, salt: u64, largest: usize) -> Mint {
         let mut noise = match bodies {
             Bodies::Real => vec![0; largest.min(MAX_CHUNK_BYTES) + OFFSETS],
-            Bodies::StandIn => Vec::new(),
+            Bodies::StandIn | Bodies::Held => Vec::new(),
         };
         stream(salt, "noise", 0).fill(&mut noise);
         Mint { salt: salt.to_le_bytes(), noise }

@@ -2,11 +2,14 @@
 
 use super::bodies::{Bodies, Chunk, Mint};
 use crate::{Part, Scenario, Topology, role_id, stream};
-use selvedge_types::{Duration, Hash, Rng, RoleId};
+use selvedge_types::{Bytes, Duration, Hash, Rng, RoleId};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Preloading less than this is hashed faster than threads start.
 const BYTES_PER_THREAD: f64 = 64e6;
+
+/// Where the holders start with the chunks, about so many are preloaded and read back all the same.
+const SAMPLE: usize = 2048;
 
 /// Draws an index in proportion to its weight.
 pub struct Weighted(Vec<u64>);
@@ -98,7 +101,7 @@ impl Workload {
         };
         let share =
             ((BYTES_PER_THREAD / load.mean_chunk_bytes()) as usize).max(catalogue.len() / 32);
-        if bodies == Bodies::StandIn || share >= catalogue.len() {
+        if bodies != Bodies::Real || share >= catalogue.len() {
             hash(0, &mut catalogue);
         } else {
             std::thread::scope(|threads| {
@@ -160,8 +163,30 @@ impl Workload {
         site: usize,
         part: Part,
     ) -> impl Iterator<Item = (Hash, Chunk)> {
-        let indexes = part.deal(site, self.topology.sites(), self.catalogue.len());
-        indexes.map(|index| self.preloaded(index))
+        let stride = self.stride();
+        let indexes = part.deal(site, self.topology.sites(), self.catalogue.len().div_ceil(stride));
+        indexes.map(move |index| self.preloaded(index * stride))
+    }
+
+    /// The clients preload one chunk in so many.
+    fn stride(&self) -> usize {
+        if self.bodies == Bodies::Held { self.catalogue.len().div_ceil(SAMPLE).max(1) } else { 1 }
+    }
+
+    /// The numbers of the chunks that no client preloads, since their holders start with them.
+    pub fn held(&self) -> impl Iterator<Item = u32> {
+        let stride = self.stride() as u32;
+        (0..self.catalogue.len() as u32).filter(move |number| !number.is_multiple_of(stride))
+    }
+
+    /// The hash and size of such a chunk.
+    pub fn held_chunk(&self, number: u32) -> (Hash, u32) {
+        self.catalogue[number as usize]
+    }
+
+    /// Its body.
+    pub fn held_body(&self, number: u32) -> Bytes {
+        self.mint.body(self.preloaded(number as usize).1)
     }
 
     pub(super) fn preloaded(&self, index: usize) -> (Hash, Chunk) {

@@ -175,7 +175,7 @@ impl Report {
             acknowledged: evidence.findings.iter().map(|findings| findings.chunks_stored).sum(),
             acknowledged_lost: verdict.acknowledged_lost,
             lost_beyond_promise: verdict.lost_beyond_promise,
-            stand_in_bodies: workload.bodies() == Bodies::StandIn,
+            stand_in_bodies: workload.bodies() != Bodies::Real,
             strain: OverloadFigures::of(workload, evidence),
             ..Report::default()
         };

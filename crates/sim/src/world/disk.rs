@@ -1,11 +1,12 @@
 //! One machine's disk: how long operations take, and how they fail.
 
 use super::clock::{MICROSECOND, Nanos};
+use super::conditions::NodeId;
+use super::device::{Access, Device};
 use super::files::{File, Files};
 use crate::Settings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
-use selvedge_types::spindle::Spindle;
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::BTreeSet;
 
@@ -55,7 +56,8 @@ pub struct Disk {
     started: u64,
     /// When the bytes queued so far will have been moved.
     free_at: Nanos,
-    spindle: Spindle,
+    /// Whether its process pads stand-ins.
+    pads: bool,
 }
 
 fn must_follow(op: &DiskOp, earlier: &DiskOp) -> bool {
@@ -63,12 +65,12 @@ fn must_follow(op: &DiskOp, earlier: &DiskOp) -> bool {
 }
 
 impl Disk {
-    /// Returns when the operation will complete, and the id to complete it with. The device,
-    /// which others may share, is busy until `device_free_at`.
+    /// Returns when the operation will complete, and the id to complete it with. Other nodes
+    /// may share the device.
     pub fn start(
         &mut self,
         now: Nanos,
-        device_free_at: &mut Nanos,
+        (device, node): (&mut Device, NodeId),
         request: DiskRequest,
         settings: &Settings,
         rng: &mut Rng,
@@ -94,16 +96,16 @@ impl Disk {
             DiskOp::List { .. } | DiskOp::Survey | DiskOp::Probe => (0, false),
             DiskOp::Remove { .. } => (0, true),
         };
-        let flush = u64::from(syncs) * u64::from(settings.host.sync_busy_us) * MICROSECOND;
-        let transfer = bytes as u64 * 1000 / u64::from(settings.host.disk_mb_s);
-        let seeks = settings.host.seek_us > 0 && self.spindle.seeks(&request.op);
-        let seek = u64::from(seeks) * u64::from(settings.host.seek_us) * MICROSECOND;
-        self.free_at = now.max(*device_free_at) + seek + transfer + flush;
-        *device_free_at = self.free_at;
+        self.pads = settings.held;
+        let file = request.op.changed_file().filter(|_| settings.host.page_cache_mb > 0);
+        let end = file.and_then(|file| self.files.0.get(file)).map_or(0, File::len);
+        let moved_at =
+            device.run(now, Access { node, request: &request, bytes, syncs, end }, &settings.host);
+        self.free_at = self.free_at.max(moved_at);
         let usual = if syncs { u64::from(settings.sync_us) * MICROSECOND } else { ACCESS };
         let earlier =
             self.pending.iter().filter(|other| must_follow(&request.op, &other.request.op));
-        let begin = earlier.map(|other| other.done).fold(self.free_at, Nanos::max);
+        let begin = earlier.map(|other| other.done).fold(moved_at, Nanos::max);
         let done = begin + usual / 2 + rng.below(usual) + self.slowness;
         self.started += 1;
         self.pending.push(Pending { id: self.started, done, request, read });
@@ -251,6 +253,7 @@ impl Disk {
             DiskOp::Append { file: name, parts, sync } => {
                 self.opened.insert(name.clone());
                 let file = files.entry(name.clone()).or_default();
+                file.is_sparse = self.pads;
                 let before = file.len();
                 for part in parts {
                     file.append(part, area == Area::Chunks);

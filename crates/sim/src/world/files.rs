@@ -3,9 +3,10 @@
 //! A file is the list of buffers that were appended to it, so three holders of a chunk share one
 //! copy in memory, and a copy of a whole folder is cheap.
 
+use super::held::HeldFile;
 use selvedge_scenario::nominal_len;
-use selvedge_types::{Bytes, Rng, SmolStr, Table};
-use std::{collections::BTreeMap, ops::Range};
+use selvedge_types::{Bytes, Rng, SmolStr, Table, stand_in};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SECTOR: u64 = 512;
@@ -14,8 +15,11 @@ const STRIDE: usize = 8;
 
 #[derive(Clone, Default)]
 pub struct File {
-    /// Each buffer, after its offset.
+    /// Each buffer, after its offset. What lies between them is zeros, or else `held`.
     parts: Vec<(u64, Bytes)>,
+    held: Option<Arc<HeldFile>>,
+    /// Whether its stand-ins are padded. It keeps none of their zeros.
+    pub is_sparse: bool,
     /// The offset of every `STRIDE`th part. Searching these first saves most cache misses.
     signposts: Vec<u64>,
     len: u64,
@@ -36,18 +40,33 @@ fn fingerprint(bytes: &[u8]) -> u64 {
     xxh3_64_with_seed(&bytes[..bytes.len().min(64)], bytes.len() as u64)
 }
 
+/// Copies what `part`, which lies `at`, has of the `bytes` from `start`.
+pub fn overlay(bytes: &mut [u8], start: u64, part: &[u8], at: u64) {
+    let bytes = bytes.get_mut(at.saturating_sub(start) as usize..).unwrap_or_default();
+    let part = part.get(start.saturating_sub(at) as usize..).unwrap_or_default();
+    let len = bytes.len().min(part.len());
+    bytes[..len].copy_from_slice(&part[..len]);
+}
+
 impl File {
     pub fn len(&self) -> u64 {
         self.len
     }
 
+    /// A synced file whose bytes are made as they are read.
+    pub fn held(len: u64, held: HeldFile) -> File {
+        File { len, synced: Some(len), held: Some(held.into()), is_sparse: true, ..File::default() }
+    }
+
     pub fn append(&mut self, part: Bytes, may_be_body: bool) {
+        let (len, bare) = (part.len() as u64, stand_in::unpadded(&part).filter(|_| self.is_sparse));
+        let part = bare.map(Bytes::copy_from_slice).unwrap_or(part);
         if may_be_body {
             self.bodies.insert(fingerprint(&part), self.len);
         }
         if !part.is_empty() {
             let offset = self.len;
-            self.len += part.len() as u64;
+            self.len += len;
             self.signposts.extend(self.parts.len().is_multiple_of(STRIDE).then_some(offset));
             self.parts.push((offset, part));
         }
@@ -76,6 +95,18 @@ impl File {
             range.start.saturating_sub(at) as usize..part.len().min((range.end - at) as usize)
         };
         let parts = &self.parts[self.overlapping(&range)];
+        if self.is_sparse {
+            let len = range.end.min(self.len).saturating_sub(range.start) as usize;
+            if let [(at, part)] = parts
+                && within(*at, part).len() == len
+            {
+                return (part.slice(within(*at, part)), len);
+            }
+            let mut bytes = vec![0; len];
+            self.held.iter().for_each(|held| held.fill(range.start, &mut bytes));
+            parts.iter().for_each(|(at, part)| overlay(&mut bytes, range.start, part, *at));
+            return (bytes.into(), len);
+        }
         let size = parts.iter().map(|(at, part)| nominal_len(&part[within(*at, part)])).sum();
         let bytes = match parts {
             [(at, part)] => part.slice(within(*at, part)),
@@ -244,7 +275,8 @@ impl Files {
                 finder.find_iter(part).any(|found| file.has_durably_at(at + found as u64, body))
             })
         };
-        self.has_durable_part(body) || self.data().any(search)
+        // A padded stand-in is always a part of its own, and there are millions.
+        self.has_durable_part(body) || self.data().filter(|file| !file.is_sparse).any(search)
     }
 }
 

@@ -5,6 +5,7 @@
 
 use super::clock::{MILLISECOND, Nanos, SECOND};
 use super::conditions::NodeId;
+use super::device::Device;
 use super::intake::Intake;
 use std::collections::VecDeque;
 
@@ -38,8 +39,7 @@ pub struct Hardware {
     is_called: bool,
     /// When the network card is free for each lane.
     pub card_free_at: [Nanos; 3],
-    /// When the disk will have done what is queued.
-    pub disk_free_at: Nanos,
+    pub device: Device,
     pub intake: Intake,
     pub usage: Usage,
     pub packets: Usage,
@@ -53,7 +53,7 @@ impl Hardware {
             waiting: VecDeque::new(),
             is_called: false,
             card_free_at: [0; 3],
-            disk_free_at: 0,
+            device: Device::default(),
             intake: Intake::default(),
             usage: Usage::default(),
             packets: Usage::default(),

@@ -229,13 +229,15 @@ pub(super) fn index_file(segment: u32, listed: &[Listed], has_unlisted_bytes: bo
     ]
 }
 
-/// The names and contents of the two files of a finished segment with these permanent chunks.
-#[cfg(feature = "testing")]
-pub fn segment_files(segment: u32, bodies: &[Bytes]) -> [(SmolStr, Vec<Bytes>); 2] {
-    let record = |body| Record { body: Some(body), name: Hash::of(body), pins: Pins::Permanent };
-    let Batch { parts, listed, .. } = Batch::new(segment, 0, bodies.iter().map(record).collect());
-    let index = index_file(segment, &listed, false);
-    [(File::Data.name(segment), parts), (File::Index.name(segment), index)]
+/// The names and contents of a finished segment with these permanent chunks, of its index file and
+/// of its marker. The segment's last parts are the bodies.
+pub fn segment_files(segment: u32, chunks: &[(Hash, Bytes)]) -> [(SmolStr, Vec<Bytes>); 3] {
+    let pins = || Pins::Permanent;
+    let records =
+        chunks.iter().map(|(name, body)| Record { name: *name, body: Some(body), pins: pins() });
+    let Batch { parts, listed, .. } = Batch::new(segment, 0, records.collect());
+    let (index, marker) = (index_file(segment, &listed, false), super::markers::name(segment));
+    [(File::Data.name(segment), parts), (File::Index.name(segment), index), (marker, Vec::new())]
 }
 
 /// The largest segment that has nothing after these names. The first release's indexes do not say

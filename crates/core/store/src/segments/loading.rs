@@ -233,6 +233,7 @@ impl<T> Segments<T> {
         for blocks in blocks {
             let resident = self.holdings.index.runs.resident.get(&blocks.run);
             let bytes = resident.map(|(bytes, _)| bytes.slice(blocks.range.clone()));
+            let bytes = bytes.or_else(|| self.copies.read(&blocks));
             if bytes.is_none() {
                 cx.mark("index-reads");
                 self.jobs.start(cx, Job::Blocks(number, parts.len(), need), read(&blocks));

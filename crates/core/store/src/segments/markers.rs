@@ -14,7 +14,7 @@ use smol_str::format_smolstr;
 /// Their names are unlike the segments', so that no pattern for those takes them too.
 pub(super) const PREFIX: &str = "expect-";
 
-fn name(segment: u32) -> SmolStr {
+pub(super) fn name(segment: u32) -> SmolStr {
     format_smolstr!("{PREFIX}{segment}")
 }
 

@@ -27,6 +27,7 @@ mod room;
 mod scan;
 mod scrub;
 mod span;
+mod spare_memory;
 mod spill;
 mod storing;
 mod tour;
@@ -34,9 +35,7 @@ mod upkeep;
 mod vanishing;
 mod writing;
 
-pub use format::Place;
-#[cfg(feature = "testing")]
-pub use format::segment_files;
+pub use format::{Place, segment_files};
 pub use index::{Known, Loading};
 pub use memory::IndexBudget;
 pub use scan::records_in;
@@ -63,6 +62,7 @@ use selvedge_types::{
     Bytes, Cx, Duration, Hash, MAX_CHUNK_BYTES, PinId, Pins, SlotId, Table, Time,
 };
 use serde::{Deserialize, Serialize};
+use spare_memory::Copies;
 use storing::Storing;
 use upkeep::Upkeep;
 use writing::{Waiter, Write, Writer};
@@ -175,6 +175,8 @@ enum Job<T> {
     /// One part of a gathering.
     Blocks(u64, usize, Option<Need>),
     Storing,
+    /// The reading of this run into memory.
+    CopyRun(u32),
     /// A write to a mending's scratch file, or a read of these parts of it.
     Spill(u32, Option<core::ops::Range<usize>>),
     /// The removal of what an earlier try left of an index file, and then its writing.
@@ -196,7 +198,7 @@ impl<T> Job<T> {
             Job::Unmark(_) | Job::Remove(_) | Job::RemoveData(_) => Some(Need::Spare),
             _ if is_starting => None,
             Job::Scan(scan) if scan.visitor == Visitor::Mending => Some(Need::Soon),
-            Job::Scan(_) | Job::Storing | Job::Mark(_) => Some(Need::Spare),
+            Job::Scan(_) | Job::Storing | Job::CopyRun(_) | Job::Mark(_) => Some(Need::Spare),
             Job::Blocks(.., need) => *need,
             _ => None,
         }
@@ -256,6 +258,7 @@ pub struct Segments<T> {
     holdings: Holdings,
     loads: Loads<T>,
     foresight: Foresight,
+    copies: Copies,
     storing: Storing,
     mending: Option<Box<Mending>>,
     /// When the walk for the names of deleted segments goes on, and from where.
@@ -312,6 +315,7 @@ impl<T> Segments<T> {
             holdings,
             loads: Loads::new(),
             foresight: Foresight::default(),
+            copies: Copies::default(),
             storing: Storing::new(),
             mending: None,
             vanishing: (Time::NEVER, Hash::default()),
@@ -492,12 +496,14 @@ impl<T> Segments<T> {
         ticket: T,
     ) -> Result<(), Refusal> {
         self.jobs.queue.expect_requests(cx.now + self.tuning.busy_for);
+        let body = cx.probe.padded(body);
         self.store(cx, name, body, Waiter { pins: pin.into(), ticket }, self.space.for_bodies)
     }
 
     /// Stores the body of a name that is wanted, and adds no pin.
     pub fn fill(&mut self, cx: &mut Cx, name: Hash, body: Bytes, ticket: T) -> Result<(), Refusal> {
         let pins = if cx.bug("repair-pins-for-good") { Pins::Permanent } else { Pins::none() };
+        let body = cx.probe.padded(body);
         let bytes = body.len() as u64 + self.cost_of_record(&name, &pins);
         self.unfit = if self.fits(bytes, self.space.for_repair) { 0 } else { bytes };
         if self.unfit > 0 {
@@ -674,6 +680,11 @@ impl<T> Segments<T> {
         self.holdings.counts.tally.wanted.values().sum()
     }
 
+    /// How many slots want any.
+    pub fn unfilled_count(&self) -> usize {
+        self.holdings.counts.tally.wanted.len()
+    }
+
     /// The store's figures.
     pub fn stats(&self) -> Stats {
         let counts = &self.holdings.counts;
@@ -706,6 +717,7 @@ impl<T> Segments<T> {
             (Job::Blocks(number, part, _), result) => self.on_blocks(cx, (number, part), result),
             (Job::Spill(run, parts), result) => self.on_spill(cx, run, parts, result),
             (Job::Storing, result) => self.on_stored(cx, result.err()),
+            (Job::CopyRun(run), result) => self.copies.on_read(cx.now, run, result),
             (Job::Begin, Ok(_)) => {
                 self.jobs.start(cx, Job::Commit, markers::make(self.writer.segment));
             }
@@ -804,7 +816,9 @@ impl<T> Segments<T> {
             self.split_cells(cx);
         }
         self.store_index(cx);
-        self.jobs.queue.requests_seek_twice = !self.holdings.index.runs.is_empty();
+        self.copy_runs(cx);
+        self.jobs.queue.requests_seek_twice =
+            !self.copies.are_all && !self.holdings.index.runs.is_empty();
         self.load_missed(cx);
     }
 

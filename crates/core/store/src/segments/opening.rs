@@ -7,7 +7,7 @@ use super::{AT_ONCE, Job, Jobs};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, Cx, Hash};
+use selvedge_types::{Bytes, Cx};
 
 /// What a start has found in the folder.
 #[derive(Clone, Debug, Default)]
@@ -102,7 +102,8 @@ impl Opening {
             });
         }
         let is_true = |it: &&mut Manifest| {
-            !matches!(part, Part::Witness) || it.witness.map(|it| it.0) == Some(Hash::of(&bytes))
+            !matches!(part, Part::Witness)
+                || it.witness.map(|it| it.0) == Some(cx.probe.name_of(&bytes))
         };
         let Some(manifest) = self.manifest.as_mut().filter(is_true) else {
             cx.mark("index-manifest-bad");

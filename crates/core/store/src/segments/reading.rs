@@ -209,7 +209,7 @@ impl<T> Segments<T> {
             Purpose::Serve(_) if is_proven => place.range().len() == bytes.len(),
             Purpose::Repair(_) if is_proven && is_own() => place.range().len() == bytes.len(),
             Purpose::Compare(_, expected) => bytes == expected,
-            _ => Hash::of(bytes) == name,
+            _ => cx.probe.name_of(bytes) == name,
         };
         let body = match result {
             Ok(DiskReply::Data(bytes)) if is_good(&bytes) => Some((place, bytes)),
@@ -317,7 +317,7 @@ impl<T> Segments<T> {
         match purpose {
             Purpose::Serve(ticket) | Purpose::Repair(ticket) => {
                 let is_forbidden = self.holdings.taken_down.contains(&name);
-                let bytes = body.map(|(_, bytes)| bytes).filter(|_| !is_forbidden);
+                let bytes = body.filter(|_| !is_forbidden).map(|it| cx.probe.unpadded(it.1));
                 self.notices.push_back(SegmentNotice::Read { ticket, bytes });
             }
             Purpose::Compare(waiter, bytes) => {

@@ -124,7 +124,7 @@ impl Scan {
             Ok(DiskReply::Done) if self.is_proving => Step::Read,
             // To the others, a batch that stays unproven is no loss.
             result if self.is_proving && (result.is_ok() || self.visitor != Visitor::Mending) => {
-                if matches!(result, Ok(DiskReply::Data(bytes)) if self.is_last_batch(&bytes)) {
+                if matches!(result, Ok(DiskReply::Data(bytes)) if self.is_last_batch(cx, &bytes)) {
                     self.reread = self.last.len();
                     self.proven.append(&mut self.last);
                 }
@@ -186,12 +186,13 @@ impl Scan {
     }
 
     /// Whether `bytes` are the last batch, with every body as it should be.
-    fn is_last_batch(&self, bytes: &[u8]) -> bool {
+    fn is_last_batch(&self, cx: &Cx, bytes: &[u8]) -> bool {
         let header = Header::decode(bytes, File::Data.location(self.segment, self.last_at));
         let is_whole = |listed: &Listed| {
             let Some(BodyRange { offset, len }) = listed.real_body() else { return true };
             let rest = bytes.get((u64::from(offset) - self.last_at) as usize..);
-            rest.and_then(|it| it.get(..len as usize)).map(Hash::of) == Some(listed.name)
+            let body = rest.and_then(|it| it.get(..len as usize));
+            body.is_some_and(|it| cx.probe.name_of(it) == listed.name)
         };
         header.is_some_and(|it| it.payload(bytes).is_some()) && self.last.iter().all(is_whole)
     }

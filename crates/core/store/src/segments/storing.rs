@@ -372,7 +372,7 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn on_stored(&mut self, cx: &mut Cx, error: Option<DiskError>) {
-        let storing = &mut self.storing;
+        let (is_copied, storing) = (self.do_copies_pay(), &mut self.storing);
         storing.due = cx.now;
         let (kind, number, size) = match (storing.task.take(), &error) {
             (Some(Task::Write(kind, number, size)), _) => (kind, number, size),
@@ -404,7 +404,10 @@ impl<T> Segments<T> {
             if core::mem::take(&mut storing.is_awaited) {
                 self.upkeep.review_by(cx.now);
             }
-        } else if let Some((_, until)) = self.holdings.index.runs.resident.get_mut(&number) {
+        } else if let Some((bytes, until)) = self.holdings.index.runs.resident.get_mut(&number) {
+            if is_copied {
+                self.copies.keep(cx.now, number, bytes.clone());
+            }
             // The names that were written last are asked about again at once.
             let is_newest = number == self.holdings.index.runs.newest;
             *until = if is_newest { cx.now + LINGER } else { cx.now };

@@ -22,6 +22,7 @@ const TINY: IndexTuning = IndexTuning {
     cached_names: 1,
     sorted_names: 40,
     replay_segments: 2,
+    slow_seek: Duration::MAX,
 };
 
 fn holding(count: u64) -> Rig {
