@@ -14,10 +14,12 @@ Each holder has a window of its own, of 32 KB at least. The sixteen holders of t
 
 While the way to a holder is full and the writer's line delivers anything, a write's wait for that holder costs none of its budget, for up to a minute from the holder's last word. Time replaces the count of tries, since four tries at a question are over in seconds.
 
-With stand-ins, seeds 4, 7, 8 and 9 and the ten from 11 on then passed. A seed takes a minute or more, and the hundred that were asked for have not been run.
+With stand-ins, seeds 4, 7, 8 and 9 and the ten from 11 on then passed. A seed takes a minute or more.
 
 **The price:** on a full line, a write whose holders are silent but not marked down fails after 70 s, not 10.
 
 **Still open:** the queue itself. A window for each site, above those of its holders, would keep the trunk from dropping parts.
 
 **Test.** `a_write_outlasts_links_that_a_full_line_starves_but_not_for_ever`.
+
+**A hundred seeds.** `8eb16274` later passed seeds 101 to 200, with stand-ins.

@@ -22,6 +22,9 @@ const BREATH: Duration = Duration::from_millis(1);
 /// With more sources than this, each has so little of what is wanted that it must seek anyway.
 const MOST_SOURCES: usize = 6;
 
+/// The same goes for a source of whose slots less than one in so many can be wanted.
+const SPARSEST: usize = 8;
+
 /// A source may list so many names for each that is wanted.
 const LISTED_PER_WANT: u64 = 4;
 
@@ -88,7 +91,14 @@ impl Browser {
         let shelf =
             Shelf { names: VecDeque::new(), unready: 0, unasked: 0, next, asked: None, credit };
         self.shelves.extend(sources.flatten().map(|source| (source, shelf.clone())));
-        if self.shelves.len() > MOST_SOURCES {
+        let is_sparse = |source: &Endpoint| {
+            let held = shared
+                .seat
+                .as_ref()
+                .and_then(|(view, _)| Some(view.slots_of(view.peer_at(*source)?).len()));
+            held.is_some_and(|held| held > SPARSEST * shared.store.unfilled_count())
+        };
+        if self.shelves.len() > MOST_SOURCES || self.shelves.keys().all(is_sparse) {
             self.shelves.clear();
         }
         self.hope(now, shared);

@@ -157,7 +157,7 @@ impl Downloads {
 
     /// Asks for the parts that there is room for, oldest bodies first. Each is charged its
     /// likely size, and `charge` says whether another may follow.
-    pub fn ask(&mut self, cx: &mut Cx, mut charge: impl FnMut(u32) -> bool) {
+    pub fn ask(&mut self, cx: &mut Cx, mut charge: impl FnMut(u32, Destination) -> bool) {
         let (now, mut goes_on) = (cx.now, true);
         while goes_on && let Some(id) = self.flow.poll(now) {
             let name = self.names[&id];
@@ -170,7 +170,7 @@ impl Downloads {
             let likely =
                 if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
             self.flow.launch(now, (id, peer, offset), way, Stage::Bulk, likely + PER_BODY as u32);
-            goes_on = charge(likely);
+            goes_on = charge(likely, way);
             self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most, listed });
             let (parts, since) = download.owed;
             (download.next, download.owed) =
@@ -299,7 +299,7 @@ mod tests {
         let names: Vec<_> = (0..bodies).map(|number| Hash::of(&[number])).collect();
         for (name, end) in names.iter().zip(first_try.into_iter().cycle()) {
             downloads.begin(cx.now, *name, source());
-            downloads.ask(cx, |_| true);
+            downloads.ask(cx, |_, _| true);
             end(&mut downloads, name);
             downloads.end(name);
         }
@@ -307,7 +307,7 @@ mod tests {
         names.iter().for_each(|name| downloads.begin(cx.now, *name, source()));
         let mut trips = 0;
         while !downloads.by_name.is_empty() {
-            downloads.ask(cx, |_| true);
+            downloads.ask(cx, |_, _| true);
             (cx.now, trips) = (cx.now + trip(trips), trips + 1);
             for sent in core::mem::take(&mut cx.out.sends) {
                 let parts = match sent.frame.open().unwrap().message() {
@@ -385,7 +385,7 @@ mod tests {
             let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
             downloads.end(name);
             downloads.begin(cx.now, *name, source());
-            downloads.ask(cx, |_| true);
+            downloads.ask(cx, |_, _| true);
             cx.now = cx.now + ROUND_TRIP / 8;
             let (held, body) = (Duration::ZERO, alloc::vec![0; UNIT_BYTES as usize].into());
             let part = Part { name: *name, offset: 0, total: 4 << 20, held, body };

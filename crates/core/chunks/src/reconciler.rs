@@ -2,6 +2,7 @@
 
 use crate::Notice;
 use crate::message::{Comparison, MOST_ASKED, RangeDigest, RepairMessage};
+use crate::server::RANGE_NAMES;
 use crate::shared::{Shared, Ticket};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -14,6 +15,10 @@ const ROUNDS: usize = 4;
 
 /// How many ranges are asked about next, after an answer has run out of room.
 const FEW: usize = 16;
+
+/// A range that is known to lack so many names is asked for within the line's allowance.
+const MANY_NAMES: u64 = 128;
+const NAME_BYTES: u64 = 36;
 
 /// Ordered by slot, so that a dropped slot's learns are found at once.
 type LearnId = (SlotId, u64);
@@ -35,6 +40,15 @@ struct Range {
     span: Option<(Span, Summary)>,
     /// Since when it has been put off.
     put_off: Option<Time>,
+    /// How many more names the other has in it, if that is known.
+    lacked: u64,
+}
+
+impl Range {
+    /// Whether its answer is a long list of names. One that lacks more is only split.
+    fn is_large(&self) -> bool {
+        (MANY_NAMES..=RANGE_NAMES).contains(&self.lacked)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -96,7 +110,7 @@ impl Reconciler {
         self.learns.insert(learn, Learn { ticket, peer, epoch, name_losses, open: 1 });
         let fresh = || Source { width: MOST_ASKED, ..Source::default() };
         let queue = &mut self.sources.entry(source).or_insert_with(fresh).queue;
-        queue.push_back(Range { learn, span: None, put_off: None });
+        queue.push_back(Range { learn, span: None, put_off: None, lacked: 0 });
         self.send_at = now;
     }
 
@@ -149,6 +163,25 @@ impl Reconciler {
                     self.send_at = self.send_at.min(source.paused_until);
                     break;
                 }
+                let mut count = source.queue.len().min(source.width).min(shared.tuning.digests);
+                let large = source.queue.iter().take(count).position(Range::is_large);
+                if let Some(at) =
+                    large.filter(|_| shared.is_far(to) && shared.pressing().is_empty())
+                {
+                    shared.line.begin_slowly(cx.now, &shared.strain);
+                    match shared.line.rests_until(cx.now) {
+                        Some(until) if at == 0 => {
+                            self.send_at = self.send_at.min(until);
+                            break;
+                        }
+                        Some(_) => count = at,
+                        None => {
+                            let bytes = source.queue[at].lacked * NAME_BYTES;
+                            shared.line.charge(cx.now, &shared.strain, bytes as u32);
+                            count = at + 1;
+                        }
+                    }
+                }
                 let ask = |range: Range| {
                     let (slot, span) = (range.learn.0, range.span.map(|(span, _)| span));
                     let Learn { epoch, name_losses, .. } = *self.learns.get(&range.learn)?;
@@ -156,7 +189,6 @@ impl Reconciler {
                     let summary = summary.ok().or(range.span.map(|(_, earlier)| earlier))?;
                     Some((range, RangeDigest { slot, epoch, name_losses, span, summary }))
                 };
-                let count = source.queue.len().min(source.width).min(shared.tuning.digests);
                 let (ranges, digests): (Vec<_>, _) =
                     source.queue.drain(..count).filter_map(ask).unzip();
                 if !ranges.is_empty() {
@@ -249,6 +281,7 @@ impl Reconciler {
                         source.queue.push_front(Range {
                             span: Some((part, mine)),
                             put_off: None,
+                            lacked: theirs.count.saturating_sub(mine.count),
                             ..range
                         });
                     }

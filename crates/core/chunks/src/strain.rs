@@ -1,7 +1,9 @@
-//! Whether requests are waiting for this peer's processor, and how much repair may then take of it.
+//! Whether requests are waiting for this peer's processor or its line, and how much repair may then
+//! take of each.
 //!
-//! The disk's queue and the windows on the line see their own queues. The processor's shows in how
-//! long frames lie before they are read. See journal/decisions/placement/moves-take-what-is-spare.md.
+//! The processor's queue shows in how long frames lie before they are read, and the line's in how late
+//! repair's probes are. Repair's windows take a crowd's bursts for jitter, and would keep the line full.
+//! See journal/decisions/placement/moves-take-what-is-spare.md.
 
 use selvedge_store::Bandwidth;
 use selvedge_types::{Duration, Time};
@@ -10,30 +12,56 @@ use selvedge_types::{Duration, Time};
 const PERIOD: Duration = Duration::from_millis(250);
 /// A frame that has waited longer is slow.
 const PROMPT: Duration = Duration::from_millis(20);
-/// A period is strained once so many of its frames are slow, and one in so many.
-const FEWEST_SLOW: u32 = 4;
-const SLOW_ONE_IN: u32 = 16;
 /// A peer counts as serving for this long after a request.
 const SERVES_FOR: Duration = Duration::from_secs(5);
 
-/// Repair always gets this much a second, so that it ends under any load. At the most, it is free again.
-const LEAST_BYTES_PER_S: u64 = 2 << 20;
+/// At this much a second, repair is free again.
 const MOST_BYTES_PER_S: u64 = 1 << 30;
 /// Parts gather for this long, since a wake-up for each would cost more than it does.
 const BURST: Duration = Duration::from_millis(20);
 /// What a part costs the processor besides its bytes.
 const PER_PART: u64 = 4 << 10;
 
+/// What requests may have to wait for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Means {
+    Processor,
+    Line,
+}
+
+impl Means {
+    /// How many of a period's frames must be slow. One large chunk delays a few probes by itself.
+    fn fewest_slow(self, frames: u32) -> u32 {
+        match self {
+            Means::Processor => (frames / 16).max(4),
+            Means::Line => (frames / 2).max(3),
+        }
+    }
+
+    /// Repair always gets this much a second, so that it ends under any load. A site's peers share a line.
+    fn least_bytes_per_s(self) -> u64 {
+        match self {
+            Means::Processor => 2 << 20,
+            Means::Line => 768 << 10,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Periods {
+    ends: Time,
+    frames: u32,
+    slow: u32,
+    /// How many have been strained, and how many had when this one began.
+    count: u32,
+    count_before: u32,
+}
+
 /// Counts the periods in which requests had to wait.
 #[derive(Clone, Debug, Default)]
 pub struct Strain {
     serves_until: Time,
-    period_ends: Time,
-    frames: u32,
-    slow: u32,
-    count: u32,
-    /// The count when this period began.
-    count_before: u32,
+    periods: [Periods; 2],
 }
 
 impl Strain {
@@ -44,14 +72,18 @@ impl Strain {
 
     /// Notes a frame of any kind, which has `waited` to be read.
     pub fn on_frame(&mut self, now: Time, waited: Duration) {
-        if now >= self.period_ends {
-            (self.period_ends, self.frames, self.slow) = (now + PERIOD, 0, 0);
-            self.count_before = self.count;
+        self.on_wait(now, Means::Processor, waited);
+    }
+
+    pub(crate) fn on_wait(&mut self, now: Time, means: Means, waited: Duration) {
+        let (is_serving, it) = (self.is_serving(now), &mut self.periods[means as usize]);
+        if now >= it.ends {
+            (it.ends, it.frames, it.slow, it.count_before) = (now + PERIOD, 0, 0, it.count);
         }
-        self.frames += 1;
-        self.slow += u32::from(waited > PROMPT);
-        if self.slow >= FEWEST_SLOW.max(self.frames / SLOW_ONE_IN) && self.is_serving(now) {
-            self.count = self.count_before.wrapping_add(1);
+        it.frames += 1;
+        it.slow += u32::from(waited > PROMPT);
+        if it.slow >= means.fewest_slow(it.frames) && is_serving {
+            it.count = it.count_before.wrapping_add(1);
         }
     }
 
@@ -60,16 +92,22 @@ impl Strain {
         now < self.serves_until
     }
 
-    /// Whether there has been a strained period since the last call with this `seen`.
+    /// Whether the processor has had a strained period since the last call with this `seen`.
     pub fn is_news(&self, seen: &mut u32) -> bool {
-        core::mem::replace(seen, self.count) != self.count
+        self.has_news(Means::Processor, seen)
+    }
+
+    fn has_news(&self, means: Means, seen: &mut u32) -> bool {
+        let count = self.periods[means as usize].count;
+        core::mem::replace(seen, count) != count
     }
 }
 
 /// The bytes of repair that a peer sends and takes. There is no limit until a strain. Each halves
 /// what was being moved, and each calm period adds an eighth.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Allowance {
+    means: Means,
     bytes_per_s: Option<u64>,
     bandwidth: Bandwidth,
     seen: u32,
@@ -79,17 +117,31 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
+    pub fn of(means: Means) -> Allowance {
+        let (bytes_per_s, bandwidth, seen, began, moved) = Default::default();
+        Allowance { means, bytes_per_s, bandwidth, seen, began, moved }
+    }
+
+    fn is_steady(&self, now: Time) -> bool {
+        now - self.began.max(self.bandwidth.rested_at()) < 8 * PERIOD
+    }
+
+    /// Sets a limit for work that has no window, and would do its harm before the first strain.
+    pub fn begin_slowly(&mut self, now: Time, strain: &Strain) {
+        if !self.is_steady(now) && strain.is_serving(now) {
+            (self.bytes_per_s, self.began) = (Some(self.means.least_bytes_per_s()), now);
+        }
+    }
+
     pub fn charge(&mut self, now: Time, strain: &Strain, bytes: u32) {
         let span = now - self.began;
         if span >= PERIOD {
             let rate = core::mem::take(&mut self.moved) * 1000 / span.as_millis() as u64;
-            // A strain from before a pause was none of repair's doing.
-            let is_steady = now - self.began.max(self.bandwidth.rested_at()) < 8 * PERIOD;
-            let limit = match strain.is_news(&mut self.seen) {
-                _ if !is_steady => None,
-                true => {
-                    Some((rate.min(self.bytes_per_s.unwrap_or(rate)) / 2).max(LEAST_BYTES_PER_S))
-                }
+            let least = self.means.least_bytes_per_s();
+            let limit = match strain.has_news(self.means, &mut self.seen) {
+                // A strain from before a pause was none of repair's doing.
+                _ if !self.is_steady(now) => None,
+                true => Some((rate.min(self.bytes_per_s.unwrap_or(rate)) / 2).max(least)),
                 false => self.bytes_per_s.map(|it| it + it / 8),
             };
             let is_needed = |limit: &u64| *limit < MOST_BYTES_PER_S && strain.is_serving(now);
@@ -115,7 +167,7 @@ mod tests {
     /// Repairs for `seconds` on a machine whose frames wait once repair moves over `spare` bytes a
     /// second. Gives the MB/s of the second half, and how many of the periods were strained.
     fn repair(spare: u64, is_serving: bool, seconds: u64) -> (u64, u32) {
-        let (mut strain, mut allowance) = (Strain::default(), Allowance::default());
+        let (mut strain, mut allowance) = (Strain::default(), Allowance::of(Means::Processor));
         let (mut queued, mut moved) = (0u64, 0);
         for ms in 0..seconds * 1000 {
             let now = Time(0) + Duration::from_millis(10_000 + ms);
@@ -130,7 +182,7 @@ mod tests {
                 moved += 200_000 * u64::from(ms >= seconds * 500);
             }
         }
-        (moved / seconds / 500_000, strain.count)
+        (moved / seconds / 500_000, strain.periods[0].count)
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The same holders on disks that take 8 ms to seek, and move 150 MB/s.
 
 use super::*;
+use selvedge_store::IndexBudget;
 use selvedge_types::disk::{DiskDone, DiskOp, DiskReply};
 use selvedge_types::spindle::Spindle;
 
@@ -236,6 +237,21 @@ fn a_refill_between_stored_indexes_takes_no_seek_for_each_name() {
         rig.run(0, |rig| rig.net.now < end);
         assert!(rig.net.nodes[2].chunks.store().index_memory() < 1 << 20);
     }
+}
+
+#[test]
+fn a_read_seeks_once_if_the_index_fits_in_spare_memory() {
+    let seeks_in_1000 = |for_new| {
+        let mut rig = Rig::with(1, stored(4000), (0..60_000).map(tiny));
+        let budget = IndexBudget { for_new, ..IndexBudget::AMPLE };
+        rig.net.nodes[0].chunks.store_mut().set_index_budget(budget);
+        rig.quiet_p99(20);
+        let (before, end) = (rig.platters[0].seeks, rig.net.now + 25 * SECOND);
+        rig.run(40, |rig| rig.net.now < end);
+        rig.platters[0].seeks - before
+    };
+    let (ample, tight) = (seeks_in_1000(64 << 20), seeks_in_1000(1 << 20));
+    assert!(ample < 1100 && tight > 1500, "{ample} seeks, and {tight} with little memory");
 }
 
 #[test]

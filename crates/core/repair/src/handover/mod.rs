@@ -34,6 +34,10 @@ const RETRIES: Backoff = Backoff::new(Duration::from_millis(250), 6);
 const WAIT_PER_ITEM: Duration = Duration::from_millis(1);
 /// Health names a leftover that so many passes have not ended.
 const PASSES_TO_REPORT: u32 = 3;
+/// A peer that has come back gets most of its slots again, so it keeps a large leftover for this long
+/// after it has settled. A small one costs little to fetch again.
+const KEPT_FOR: Duration = Duration::from_secs(600);
+const LARGE_BYTES: u64 = 64 << 20;
 
 struct Leftover {
     pass: Pass,
@@ -61,12 +65,22 @@ pub struct Handover {
     cleared_in: Option<ViewVersion>,
     /// The handover that it last said it no longer owes.
     repaid: Option<ViewVersion>,
+    /// Until when the peer expects slots back.
+    keeps_until: Time,
 }
 
 impl Handover {
     /// Call it once the peer's slots follow the view.
     pub fn on_view(&mut self, cx: &Cx, store: &mut LocalStore) {
         let Some(me) = store.me() else { return *self = Handover::default() };
+        let member = store.view.member(me);
+        if member.is_none_or(|it| {
+            !it.is_listed() || it.draining || it.has_bad_disk() || it.owes.is_some()
+        }) {
+            self.stop_keeping(cx.now);
+        } else if member.is_some_and(|it| it.out || !it.settled) {
+            self.keeps_until = cx.now + KEPT_FOR;
+        }
         // A missing holder hands over by a move, which the slot waits for.
         let is_left = |slot: &SlotId| !store.view.slot(*slot).missing.contains(&me);
         let left: BTreeSet<_> = store.slots.leftovers().filter(is_left).collect();
@@ -86,10 +100,19 @@ impl Handover {
         let passes = self.remove(slot).map_or(0, |it| it.passes);
         store.leave_slot(slot);
         let (pass, served) = (Pass::new(&store.view.slot(slot)), Vec::new());
-        self.insert(
-            slot,
-            Leftover { pass, page: None, due: cx.now, passes, idle_passes: 0, served },
-        );
+        let is_large = store.chunks.store().likely_bytes(slot) >= LARGE_BYTES;
+        let due = if is_large { self.keeps_until.max(cx.now) } else { cx.now };
+        self.insert(slot, Leftover { pass, page: None, due, passes, idle_passes: 0, served });
+    }
+
+    /// Makes due what was being kept.
+    fn stop_keeping(&mut self, now: Time) {
+        if now < core::mem::take(&mut self.keeps_until) {
+            for (_, slot) in Vec::from_iter(self.resting.iter().copied()) {
+                let leftover = self.remove(slot).expect("only leftovers are queued");
+                self.insert(slot, Leftover { due: now, ..leftover });
+            }
+        }
     }
 
     fn insert(&mut self, slot: SlotId, leftover: Leftover) {

@@ -309,19 +309,24 @@ impl Moves {
         let unspent = apart::unspent(view, &room);
         for ((slot, row), goal) in view.rows().zip(target.iter()) {
             let complete = row.missing().is_empty();
-            let holders = match row.next() {
-                None => &row.holders(),
-                Some(_) => {
-                    balanced = false;
-                    // A slot may go on to its next move in the view that ends its last.
-                    let Some(&next) = finished.get(&slot).filter(|_| complete) else { continue };
-                    next
-                }
+            balanced &= row.next().is_none();
+            // A slot may go on to its next move in the view that ends its last.
+            let is_moving = row.next().is_some() && !(complete && finished.contains_key(&slot));
+            let holders = match finished.get(&slot) {
+                Some(&next) if !is_moving => next,
+                _ => &row.holders(),
             };
             let goal = &apart::off_one_host(view, holders, goal, &unspent);
             let is_placed = holders.len() == goal.len() && goal.iter().all(|p| holders.contains(p));
             let is_short = without_memory(view, row, holders).is_some();
             if complete && is_placed && down_beside_bad_disk(view, holders).is_none() && !is_short {
+                // The holder that it replaces is back. To go on would copy the slot there and back.
+                if is_moving && holders.iter().all(|&peer| view.is_up(peer)) {
+                    cx.mark("planner-recalls-move");
+                    round.edits.push(Edit::CancelMove(slot));
+                }
+                continue;
+            } else if is_moving {
                 continue;
             }
             balanced = false;

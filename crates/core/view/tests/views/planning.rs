@@ -22,6 +22,22 @@ fn a_site_restart_moves_no_slot_and_each_of_its_roles_twice() {
 }
 
 #[test]
+fn a_peer_that_returns_while_it_is_being_replaced_keeps_its_slots() {
+    let mut fabric = Fabric::new(12, 4, 256);
+    fabric.kill([5]);
+    fabric.slow = (0..12).map(PeerId).collect();
+    fabric.run(700);
+    assert!(fabric.slots().any(|(_, config)| config.next.is_some()));
+    fabric.start([5]);
+    fabric.slow.retain(|&peer| peer != PeerId(5));
+    fabric.run(60);
+    fabric.slow.clear();
+    fabric.run(600);
+    fabric.assert_at_target();
+    assert_eq!(fabric.moves, 0);
+}
+
+#[test]
 fn a_peer_that_flaps_waits_longer() {
     let mut fabric = Fabric::new(5, 5, 16);
     for _ in 0..3 {
