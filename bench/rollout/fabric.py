@@ -111,7 +111,9 @@ class Fabric:
         own = [n for n, it in enumerate(self.hosts) if it.site == site]
         dark = ", ".join(self.hosts[n].address for n in own)
         rules = f"ip daddr {{ {dark} }} drop; ip saddr {{ {dark} }} drop;"
-        table = f"table ip dark {{ chain all {{ type filter hook input priority 0; {rules} }}; }}"
+        table = (
+            f"table ip dark {{ chain incoming {{ type filter hook input priority 0; {rules} }}; }}"
+        )
         subprocess.run(["nft", table], check=True)
         for index in own:
             self.kill(index)

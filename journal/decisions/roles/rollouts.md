@@ -49,6 +49,7 @@ Under load some slots are short for moments, which delayed each turn by up to 4 
 ## An `undo` that nobody waits for
 
 The command used to resume the roles that the bad build had blocked, so one that was cut off left them blocked. Now the role names one host for that, once all have gone back, and is undone only when a host reports it done.
+The first form lost one role of 400 on 50 live peers. A host counted as back once it had told its peers to stop, and one that was stopping ran away 8 s later, after the roles had been listed. Now its old processes must have ended. A host that was away with the bad build reopens the undo likewise.
 Letting a method's report lapse under any other build was not tried. It would change what `resume` means, and run a bug that both builds have once more at each failover.
 
 ## In the simulator

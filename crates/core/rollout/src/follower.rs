@@ -55,6 +55,8 @@ pub struct Watched {
     pub name: String,
     /// The [file](Installed::file) that it has been told to run.
     pub file: Option<u64>,
+    /// Whether a process of another has yet to end.
+    pub is_replaced: bool,
     /// What its process says, unless that is silent or being replaced.
     pub look: Option<Look>,
 }
@@ -158,6 +160,7 @@ impl Follower {
         let looks = || self.peers.iter().flat_map(|it| &it.look);
         report.peers = self.peers.iter().map(|it| it.name.clone()).collect();
         report.is_mixed = self.peers.iter().any(|it| it.file != current.file());
+        report.is_replacing = self.peers.iter().any(|it| it.is_replaced);
         report.is_ready = self.peers.iter().all(Watched::is_ready);
         (report.runs, report.build) = (current.serial, current.description.build.clone());
         report.is_crowded = looks().any(|it| it.is_crowded);
@@ -305,7 +308,7 @@ impl Follower {
     fn replace(&mut self, is_chosen: impl Fn(&str) -> bool) {
         let (file, mut names) = (self.programs.current().file(), Vec::new());
         for peer in self.peers.iter_mut().filter(|it| it.file != file && is_chosen(&it.name)) {
-            (peer.file, peer.look) = (file, None);
+            (peer.file, peer.is_replaced, peer.look) = (file, true, None);
             names.push(peer.name.clone());
         }
         self.actions.extend((!names.is_empty()).then_some(Action::Replace(names)));

@@ -90,6 +90,9 @@ pub struct Report {
     pub runs: u64,
     /// Whether some of them still run an earlier one.
     pub is_mixed: bool,
+    /// Whether a process of an earlier one has yet to end.
+    #[serde(default)]
+    pub is_replacing: bool,
     /// Their build.
     pub build: String,
     /// Whether it has fetched and checked the release that it should run.

@@ -1,6 +1,6 @@
 //! The role that keeps the plan.
 
-use crate::{Host, Phase, Plan, Report, Signed, Trial};
+use crate::{Host, Phase, Plan, Report, Signed, Trial, Trouble};
 use alloc::{string::String, vec::Vec};
 use selvedge_role::{Caller, Context, Map, Result, ensure, reject, role, stored};
 
@@ -74,6 +74,14 @@ impl Rollout {
             Some(trial) if report.build.is_empty() || trial.builds.contains(&report.build) => {}
             Some(trial) => trial.builds.push(report.build.clone()),
             None => host.before.clone_from(&report.methods),
+        }
+        // A host that was away may have blocked more roles since they were resumed.
+        let has_failed = matches!(report.trouble, Some(Trouble::Failed(_)))
+            && report.attempt != self.plan.attempt;
+        if let Some(trial) = self.plan.trial.as_mut().filter(|it| it.phase == Phase::Undone)
+            && (has_failed || report.runs == trial.release.serial())
+        {
+            (trial.phase, self.plan.attempt) = (Phase::Undoing, self.plan.attempt + 1);
         }
         (host.report, host.seen_ms) = (report, now_ms);
         HOSTS.insert(cx, &name, &host);

@@ -79,9 +79,11 @@ impl Plan {
                 }
             }
             Some(trial) if trial.phase == Phase::Undoing => {
-                // A host that has yet to hear of the order may be about to take the trial.
-                let is_back =
-                    |it: &Report| it.runs <= target && !it.is_mixed && it.attempt == attempt;
+                // A host that has yet to hear of the order may be about to take the trial, and a process
+                // that is stopping can still run away.
+                let is_back = |it: &Report| {
+                    it.runs <= target && !it.is_mixed && !it.is_replacing && it.attempt == attempt
+                };
                 trial.resumer = None;
                 if present.iter().all(|it| is_back(&it.report)) {
                     if present.iter().any(|it| it.report.has_resumed) {

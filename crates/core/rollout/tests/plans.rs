@@ -34,7 +34,10 @@ struct Host {
     switches_at: Option<u64>,
     has_full_disk: bool,
     ignores_rollouts: bool,
-    has_resumed: bool,
+    /// When it last resumed roles.
+    resumed_at: u64,
+    /// Until then a process that it has replaced is still stopping.
+    lingers_until: u64,
     long_requests: usize,
 }
 
@@ -150,8 +153,12 @@ impl World {
             }],
             ..Look::default()
         };
-        let peer =
-            Watched { name: format!("h{at}"), file: (runs > 0).then_some(runs), look: Some(look) };
+        let peer = Watched {
+            name: format!("h{at}"),
+            file: (runs > 0).then_some(runs),
+            is_replaced: host.lingers_until > self.now_ms,
+            look: Some(look),
+        };
         let report = host.follower.on_looks(vec![peer], None);
         let plan = (!self.is_switch || fabric_up > SITES)
             .then(|| self.call(Rollout::of_fabric().report(report)).unwrap());
@@ -191,7 +198,7 @@ impl World {
                     host.switches_at = Some(self.now_ms + wait.as_millis() as u64)
                 }
                 Action::Resume(attempt, _) => {
-                    host.has_resumed = true;
+                    host.resumed_at = self.now_ms;
                     host.follower.on_resumed(attempt);
                 }
                 Action::Enquire => word.into_iter().for_each(|it| host.follower.on_word(it)),
@@ -255,7 +262,23 @@ fn a_build_that_fails_more_gets_no_further_than_the_canary_and_is_undone() {
         world.run();
         assert_eq!(world.plan.trial.as_ref().unwrap().phase, Phase::Undone, "seed {seed}");
         assert!(world.sites_on_trial().is_empty(), "seed {seed}");
-        assert!(world.hosts.iter().any(|it| it.has_resumed), "seed {seed}");
+        assert!(world.hosts.iter().any(|it| it.resumed_at > 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn roles_are_resumed_after_the_last_process_of_an_undone_build_has_ended() {
+    for is_away in [false, true] {
+        let mut world = World::new(3, [0, 50]);
+        world.run();
+        let (end, host) = (world.now_ms + 200_000, &mut world.hosts[8]);
+        *(if is_away { &mut host.up_at } else { &mut host.lingers_until }) = end;
+        world.hosts[3].start(3, Programs::default());
+        world.call(Rollout::of_fabric().undo()).unwrap();
+        (0..600).for_each(|_| world.step());
+        assert_eq!(world.plan.trial.as_ref().unwrap().phase, Phase::Undone);
+        assert!(world.sites_on_trial().is_empty());
+        assert!(world.hosts.iter().any(|it| it.resumed_at >= end), "away: {is_away}");
     }
 }
 

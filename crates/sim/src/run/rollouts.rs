@@ -158,7 +158,12 @@ impl Runner<'_> {
                         .extend(file.filter(|_| it.shipment == Shipment::Fails).map(|_| failures));
                     look
                 });
-                Watched { name: peer_name(id as usize).into(), file, look }
+                Watched {
+                    name: peer_name(id as usize).into(),
+                    file,
+                    is_replaced: it.replaced.iter().any(|it| it.0 == id),
+                    look,
+                }
             };
             let peers = Vec::from_iter(host.peers.iter().map(watch));
             let dies = it.shipment == Shipment::Dies

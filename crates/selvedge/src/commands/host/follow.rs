@@ -98,7 +98,7 @@ impl<'a> Following<'a> {
             let look = looks.iter().find(|it| Some(it.0) == peer.staying()).map(|it| it.1.clone());
             peer.is_proven |= look.is_some();
             let file = peer.program.as_deref().and_then(Folder::number_of);
-            Watched { name: peer.name.clone(), file, look }
+            Watched { name: peer.name.clone(), file, is_replaced: peer.is_replaced(), look }
         }))
     }
 

@@ -81,6 +81,10 @@ impl Peer {
         self.child.as_ref().filter(|_| self.replaced.is_none()).map(Child::id)
     }
 
+    pub fn is_replaced(&self) -> bool {
+        self.replaced.is_some()
+    }
+
     fn make_way(&mut self, why: Why) {
         if self.staying().is_some() {
             self.hatch.iter().for_each(|it| it.tell(why));
