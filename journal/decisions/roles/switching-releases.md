@@ -24,6 +24,9 @@ The plan was HTTP. But nobody knows another's HTTP address, most are on loopback
 That, the local questions to a peer and the passing of listeners are all that is frozen. The asker still checks the authority's signature and the hash.
 A peer offers only a finished release. With a trial's, a host that asked the canary would have made an undone build its floor.
 
+An outside check found a split. A second `start` just after the decision became the target of the hosts that had yet to hear, so they never switched, and never asked, since the role still answered them.
+Refusing that `start` would rest on knowing which hosts are away. Now a host takes a decided switch before it looks at any trial.
+
 ## HTTP
 
 1. The gateway stops accepting, and sends its listeners to `host` over its standard input. New connections wait in the kernel.

@@ -117,6 +117,8 @@ pub struct Follower {
     fetching: Option<u64>,
     /// The serial of the last target that it has heard of.
     target: u64,
+    /// The serial of a switch that it will not take, as when its own program is later still.
+    refused_switch: Option<u64>,
     counts: Counts,
     /// The reports of runaways that it has acted on.
     runaways: BTreeSet<u64>,
@@ -180,7 +182,16 @@ impl Follower {
             self.actions.push_back(Action::Enquire);
             return PERIODS[1];
         };
-        self.follow(plan);
+        // A switch comes before any later trial, or the hosts that have heard of it would go alone.
+        let switch = plan.switch_ms.and(plan.finished.as_ref()).map(Signed::serial);
+        if switch == Some(self.target) && matches!(self.report.trouble, Some(Trouble::Refuses(_))) {
+            self.refused_switch = switch;
+        }
+        if switch > Some(self.programs.base.serial) && switch != self.refused_switch {
+            self.follow(&Plan { trial: None, ..plan.clone() });
+        } else {
+            self.follow(plan);
+        }
         let is_in_turn = plan.is_turn_of(&self.report.name);
         PERIODS[if is_in_turn { 0 } else { 2 - usize::from(plan.is_moving()) }]
     }

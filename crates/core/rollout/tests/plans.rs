@@ -321,6 +321,22 @@ fn a_switch_waits_for_a_long_request_but_not_for_ever() {
 }
 
 #[test]
+fn a_rollout_that_starts_just_after_the_decision_splits_no_fabric() {
+    let mut world = World::before_a_switch(1);
+    for at in (0..2 * SITES).cycle() {
+        if world.plan.finished.is_some() {
+            break;
+        }
+        world.now_ms += 100;
+        world.report(at);
+        world.act(at);
+    }
+    assert_eq!(world.hosts.iter().filter(|it| it.switches_at.is_some()).count(), 1);
+    world.call(Rollout::of_fabric().start(release(2), None, 0, false)).unwrap();
+    assert!((0..20).any(|_| (world.step(), world.hosts.iter().all(|it| it.runs == 1)).1));
+}
+
+#[test]
 fn a_switch_ends_on_every_host_wherever_it_is_cut_off() {
     for seed in 0..40 {
         let mut world = World::before_a_switch(seed);
