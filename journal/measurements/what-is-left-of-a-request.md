@@ -32,7 +32,7 @@ An owner gave its reply to each replica from which it would arrive sooner. Simul
 | To the better one | 19.1 | 11.4 | 158, 134, 157 |
 
 **A wrong guess:** that the second was waste. It covers a burst of loss on the first. So it is left out only where a peer's datagrams show no loss.
-There the main job's mix on rented machines falls from 5.82 packets a request to about 5.75. That was `bf42f701`, which was [taken back](../decisions/roles/a-shorter-failover.md), so replies go both ways again.
+There the main job's mix on rented machines falls from 5.82 packets a request to about 5.75.
 
 ## Logs written in place
 

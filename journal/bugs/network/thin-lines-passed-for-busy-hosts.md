@@ -26,4 +26,4 @@ The fix also passes seeds 33 to 128. `5c587b5d` has 117 ms, and serves 4,900 of 
 **Cost.** A flooding caller behind a thin line has chunks refused for that line even if it is the hosts that are overloaded. Full lines that are not thin can give both signs too, which was not looked into.
 
 **Open on `f9a35029`.** Seed 14 fails again, alone of seeds 1 to 20: one of 201 requests takes 1.2 s. It joined a cache's fetch from the flood, whose backlog that seed clears after 4.3 s. It refused 2,600 requests where seed 13 refused 5,500. The program's own registry gives other schedules, and with it none of 32 seeds fails, nor any of 12 on `8bcc9870`. No commit was found to be the cause, and these counts can't tell whether the tail has grown.
-The seed passes again since [two other changes were taken back](../../decisions/roles/a-shorter-failover.md), which may only have shifted its schedule.
+The seed passes again since [two other changes were taken back](../../decisions/roles/a-shorter-failover.md), which may only have shifted its schedule. They have since come back.

@@ -35,3 +35,17 @@ Only the whole and the last change were measured, and not each by itself.
 
 Twice nginx is about 45 µs, and the reading threads alone take that much. With 32 connections no more than 32 readers can share a question, and about 22 did. More readers, or a cheaper query, lower the first row. A pause between questions would too, for latency, and was not tried.
 Each thread is woken for a handful of answers at a time. Fewer threads at low load, and a hash kept with each small file (3%), are the next steps. Named tokens share questions only with themselves, and are checked on the peer's thread for each request.
+
+## Fewer threads did not help
+
+On four cores, a guided build of `8eb16274` took 48, 63 and 78 µs for a file of 1 kB, beside one nginx worker's 19 to 20. The machine was busy. An unguided one took 47 µs at 51,000 reads a second, in a quieter moment.
+A quarter of the profile was waking and switching. So each thread was filled before the next began, and one that was full gave half its connections to another. That was not landed, since its measurement is too weak to choose by.
+
+| 32 connections, three runs in turn, one program | Reading threads, µs | All peers, µs | Reads a second |
+|---|---|---|---|
+| Spread over four threads | 47, 55, 64 | 80, 93, 112 | 10,100 to 14,800 |
+| The same, and each reader lets the others run before it asks the catalog | 49, 52, 53 | 82, 87, 89 | 10,100 to 20,400 |
+| That, and threads are filled first | 42, 43, 45 | 73, 78, 85 | 9,600 to 18,700 |
+
+That program had parts without optimisation, so its figures compare only with each other. It gains about an eighth, where the goal needs a third, and with cores to spare one thread served 17,000 to 19,000 reads a second where four of an older build served 21,000 to 51,000.
+The catalog's query is the next thing to cut. Reading and writing its JSON was a ninth of that profile.

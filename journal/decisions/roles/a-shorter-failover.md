@@ -1,8 +1,4 @@
-# A failover of 0.8 s was built, and taken back
-
-**It is not in the product.** `77355f68` has it. With it and `bf42f701`, roles on a saturated machine waited 16.5 s in the mean over 24 seeds, where the test allows 16, and [a flood on thin lines](../../bugs/network/thin-lines-passed-for-busy-hosts.md) cleared late on one seed.
-Both tests pass once the two commits are reverted, but **that is probably only a shifted schedule.** The first guess was that unasked seals cost a saturated machine more than they save. Later, 24 seeds of that scenario averaged 13.8 s on `8bcc9870`, and 15.9 s on `f97a3c99`, which has neither commit.
-Taking `&& !self.is_delay_own` out of the caller's window gave 15.0 s where the test had 16.5. That rule is what keeps [a robbed host from refusing its own requests](../../bugs/network/a-robbed-host-refused-its-own-requests.md), so it stays, and the slower failover is a known issue. Mend that, and then try these two again on many seeds.
+# A lost site's roles wait 0.8 s, not 0.9
 
 ## The problem
 
@@ -45,5 +41,12 @@ The price: a call that reaches a new owner in the 3 s after it is cut off may no
 | Count the patience by flashes, which need no round trip | About 65 ms | The beacon stops when it hears no monitor, and it is one process that may be paused |
 | Send the first record with the seal | 60 ms off the gap as it is counted | No caller's write would end sooner, unless calls ran on a state that may be the wrong one. The heir must not log such a record before a replica has, or its log would beat a committed one |
 | Seal on voting for the view | Up to 80 ms | An undecided view would depose a live owner |
+| Monitors in the site's own region | Up to 110 ms | They would die with it when the region does |
 
 What is left is the flash's period, the patience, and nine one-way trips of up to 60 ms.
+
+## It was taken back once
+
+With `77355f68` and `bf42f701`, roles on a saturated machine waited 16.5 s in the mean over 24 seeds, where the test allows 16, and [a flood on thin lines](../../bugs/network/thin-lines-passed-for-busy-hosts.md) cleared late on one seed. So both were reverted.
+**A wrong guess:** that unasked seals cost a saturated machine more than they save. That scenario averaged 13.8 s on `8bcc9870`, and 15.9 s on `f97a3c99`, which has neither commit.
+The cause was that [idle peers of a full machine seemed prompt](../../bugs/network/idle-peers-of-a-full-machine-seemed-prompt.md). With that mended, both commits came back unchanged.
