@@ -211,6 +211,24 @@ def test_the_files_that_were_checked_longest_ago_make_room(fabric: Fabric, origi
     until(lambda: len(mirrored(fabric)) <= 3)
 
 
+def test_a_kept_file_is_checked_while_downloads_fill_the_origins_connections(
+    fabric: Fabric, origin: Slow
+) -> None:
+    add(fabric, origin.url)
+    assert get(fabric, "000")[0] == 200
+    ask(fabric, "mirror", "sync", "obs")
+    origin.hook = lambda it: it.command == "GET" and not origin.gate.wait(2 * LIMIT_S)
+    with ThreadPoolExecutor(12) as pool:
+        reads = pool.map(lambda it: get(fabric, f"0{it}")[0], range(10, 22))
+        until(lambda: origin.busy >= 7)
+        time.sleep(1)
+        assert get(fabric, "000")[0] == 200
+        until(lambda: ask(fabric, "mirror", "list")["mirrors"][0]["on_miss"]["wanted"] == 12)
+        assert origin.reads["010"] == 0 and origin.busiest <= 8
+        origin.gate.set()
+        assert set(reads) == {200}
+
+
 def test_a_download_goes_on_when_the_owner_is_killed(fabric: Fabric, origin: Slow) -> None:
     add(fabric, origin.url)
     owner = Client([fabric.url(0)], fabric.token).placement("dataset-mirror/obs")["owner"]

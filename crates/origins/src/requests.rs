@@ -28,14 +28,16 @@ pub struct Hosts(Mutex<HashMap<url::Origin, Arc<Host>>>);
 
 struct Host {
     turns: Arc<Semaphore>,
+    /// One fewer, so that a look at a file never waits for whole downloads.
+    bodies: Arc<Semaphore>,
     quiet_until: Mutex<Instant>,
 }
 
 impl Hosts {
     fn of(&self, url: &Url) -> Arc<Host> {
         let new = || {
-            Host { turns: Semaphore::new(REQUESTS).into(), quiet_until: Instant::now().into() }
-                .into()
+            let [turns, bodies] = [REQUESTS, REQUESTS - 1].map(|it| Semaphore::new(it).into());
+            Host { turns, bodies, quiet_until: Instant::now().into() }.into()
         };
         self.0
             .lock()
@@ -66,7 +68,7 @@ pub struct Requests {
 /// A success, whose body has yet to be read.
 pub struct Answer {
     response: Response,
-    _turn: OwnedSemaphorePermit,
+    _turns: (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit),
 }
 
 /// Names `url` without its query, which may have a signature.
@@ -109,14 +111,18 @@ impl Requests {
             addresses::check(url).map_err(Fault::new)?;
         }
         let host = self.hosts.of(url);
-        let turn = host.turns.clone().acquire_owned().await.expect("it is never closed");
+        let take = async |it: &Arc<Semaphore>| {
+            it.clone().acquire_owned().await.expect("it is never closed")
+        };
+        let body = if method == Method::GET { Some(take(&host.bodies).await) } else { None };
+        let turns = (body, take(&host.turns).await);
         if let retry_after_ms @ 1.. = host.quiet_ms(Duration::ZERO) {
             return Err(Fault { retry_after_ms, ..fault(url, "the origin has asked for a pause") });
         }
         let request =
             self.client.request(method, url.clone()).header("accept-encoding", "identity");
         let response = request.send().await.map_err(|it| fault(url, root_cause(it)))?;
-        let answer = Answer { response, _turn: turn };
+        let answer = Answer { response, _turns: turns };
         match answer.response.status() {
             StatusCode::OK => Ok(Some(answer)),
             StatusCode::NOT_FOUND | StatusCode::GONE => Ok(None),

@@ -385,7 +385,8 @@ impl Stock {
                 break;
             }
             let Record { path, held, .. } = RECORDS.get(cx, &entry?.1)?.unwrap_or_default();
-            (files, bytes) = (files - 1, bytes.saturating_sub(held.map_or(0, |it| it.bytes)));
+            (files, bytes) =
+                (files.saturating_sub(1), bytes.saturating_sub(held.map_or(0, |it| it.bytes)));
             batch.evicted.push(path);
         }
         self.is_asked =
@@ -405,7 +406,12 @@ impl Mirror {
             _ => None,
         };
         let every_ms = self.period();
-        self.stock.end(cx, id, ending, every_ms)
+        self.stock.end(cx, id, ending, every_ms)?;
+        // A batch's own files make no room for each other, and an adopted one has had no commit.
+        let Held { files, bytes, .. } = self.stock.held;
+        let is_over = files > MOST_FILES || self.on_miss().is_some_and(|it| bytes > it.1);
+        self.stock.is_asked |= is_over && !matches!(ending, Ending::Failed(_));
+        Ok(())
     }
 
     fn on_stocked(&mut self, cx: &mut Context, batch: Batch, made: Result<u64, Fault>) -> Result {
