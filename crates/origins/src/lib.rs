@@ -176,7 +176,11 @@ struct Peer {
 
 impl Fabric for Peer {
     fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
-        self.handle.execute(operation)
+        // A pass reads each page once, which would push readers' chunks out of every cache on its way.
+        self.handle.execute(match operation {
+            Operation::Get(hash) => Operation::GetHeld(hash),
+            other => other,
+        })
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {
