@@ -66,7 +66,6 @@ def origin() -> Iterator[Slow]:
 
 def add(fabric: Fabric, url: str, *more: str) -> None:
     ask(fabric, "mirror", "add", "obs", url, "--on-miss", *(more or ["--max-size=1GB", "--public"]))
-    ask(fabric, "mirror", "sync", "obs")
 
 
 def begin(fabric: Fabric, path: str, peer: int = 0, **headers: str) -> urllib3.BaseHTTPResponse:
@@ -114,7 +113,7 @@ def test_what_was_fetched_outlives_nginx(fabric: Fabric, tmp_path: Path) -> None
         datasets = Client([fabric.url(1)], fabric.token).datasets
         for path in ["a b+c%20&?#.csv", "empty", "d/e/ünï", "many/1099", "d/large"]:
             assert b"".join(datasets.read(f"obs/{path}")) == TREE[path]
-        assert [get(fabric, it)[0] for it in ["none", "d/%2e%2e/%2e%2e/x"]] == [404, 404]
+        assert [get(fabric, it)[0] for it in ["none", "d/%2e%2e/%2e%2e/x"]] == [404, 400]
         (root / "d/e/ünï").unlink()
         ask(fabric, "mirror", "sync", "obs")
         assert get(fabric, "d/e/ünï")[0] == 404
@@ -172,6 +171,23 @@ def test_only_the_origin_calls_a_path_absent(fabric: Fabric, origin: Slow) -> No
     origin.hook = lambda it: it.answer(500)
     with pytest.raises(RequestError, match="origin_failed"):
         system.exists("obs/002")
+
+
+def test_a_file_that_the_dataset_has_lost_or_a_new_plan_has_dropped_is_fetched(
+    fabric: Fabric, origin: Slow
+) -> None:
+    add(fabric, origin.url)
+    assert [get(fabric, it)[0] for it in ["000", "001", "x" * 256]] == [200, 200, 400]
+    assert get(fabric, "unread/", Accept="application/json")[0] == 400
+    ask(fabric, "dataset", "commit", "obs", "--delete=000")
+    assert get(fabric, "000") == (200, origin.files["000"])
+    origin.hook = lambda _: not origin.gate.wait(LIMIT_S)
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(get, fabric, "002")
+        until(lambda: origin.busy)
+        add(fabric, origin.url)
+        origin.gate.set()
+        assert read.result() == (200, origin.files["002"])
 
 
 def test_an_origins_error_is_no_absence(fabric: Fabric, origin: Slow) -> None:

@@ -89,14 +89,19 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
         mut kept: Option<(Dataset, Entry)>,
         streams: bool,
     ) -> Result<Option<Found>> {
-        if self.path.len() > PATH_BYTES || crate::slice::check_names(&self.path).is_err() {
-            return Ok(None);
-        }
-        let (mirror, path) = (Mirror::at(&self.name), escape(&self.path));
+        let is_legal =
+            self.path.len() <= PATH_BYTES && crate::slice::check_names(&self.path).is_ok();
+        let (mirror, path) =
+            (Mirror::at(&self.name), escape(if is_legal { &self.path } else { b"" }));
         let (mut first, mut read_at, mut wishes, mut waited) = (None, None, 0, Duration::ZERO);
         let found = |(dataset, entry)| Found::Kept(dataset, entry);
         loop {
             let standing = match self.role.call(mirror.standing(path.clone())).await {
+                Ok(Some(_)) if !is_legal => {
+                    let cause =
+                        format!("a mirror fetches only a legal path of up to {PATH_BYTES} bytes");
+                    return kept.map(|it| Some(found(it))).ok_or(Error::Invalid(cause));
+                }
                 Ok(Some(standing)) => standing,
                 Ok(None) | Err(Error::Fabric(Failure::NoSuchKind(_))) => return Ok(None),
                 Err(error) => return kept.map(|it| Some(found(it))).ok_or(error),
@@ -108,10 +113,14 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 return Ok(Some(Found::Coming(coming)));
             } else if standing.held != had && read_at != Some(standing.number) {
                 (kept, read_at) = (self.kept().await?, Some(standing.number));
-            } else if (has_ended || !standing.is_due) && (standing.held == had || has_failed) {
+            } else if (has_ended || !standing.is_due)
+                && (standing.held == had || has_failed)
+                && (kept.is_some() || standing.word != Word::Answered)
+            {
                 return Ok(Some(match (kept, standing.word) {
                     (Some(kept), _) => found(kept),
-                    (None, Word::Answered) => Found::Absent,
+                    (None, Word::Absent) => Found::Absent,
+                    (None, Word::Answered) => unreachable!("such a file is fetched"),
                     (None, Word::Failed(fault)) => Found::Failed(fault),
                     (None, Word::Banned) => {
                         Err(Failure::Gone("the file has been taken down".into()))?

@@ -47,9 +47,11 @@ const PIECES: Map<(u64, u64), Vec<(Hash, u64)>> = Map::new("p");
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Word {
-    /// Whether it has the file.
+    /// Nothing against its having a file, though the dataset may lack that.
     #[default]
     Answered,
+    /// That it has none.
+    Absent,
     /// What it has is taken down.
     Banned,
     /// Nothing.
@@ -254,7 +256,7 @@ impl Stock {
         let (held, word, good_ms) = match ending {
             Ending::Same => (fetch.had, Word::Answered, every_ms),
             Ending::Fetched(_) => (edition_of(ending), Word::Answered, every_ms),
-            Ending::Absent => (None, Word::Answered, every_ms.min(ABSENT_MS)),
+            Ending::Absent => (None, Word::Absent, every_ms.min(ABSENT_MS)),
             Ending::Banned => (None, Word::Banned, every_ms),
             Ending::Failed(it) => {
                 (fetch.had, Word::Failed(it.clone()), it.retry_after_ms.max(FAILED_MS))

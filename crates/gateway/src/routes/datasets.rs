@@ -266,7 +266,7 @@ async fn in_version(
     {
         return Ok(reply);
     }
-    if found.is_none() && !is_latest {
+    if found.is_none() && (is_list || !is_latest) {
         Box::pin(misses::check_absence(datasets, dataset)).await?;
     }
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;

@@ -142,7 +142,14 @@ fn add(it: Add) -> Result<ExitCode> {
         on_miss: it.max_size.map(|it| it.0),
     };
     it.fabric.run(async |session| {
+        let is_on_miss = plan.on_miss.is_some();
         session.client.invoke(Mirror::at(&name).add(plan)).await?;
+        if is_on_miss {
+            // No read finds it before its first version.
+            next_version(session, &name, false).await?;
+            let text = || format!("mirror {name}: read it under /d/{name}/latest/");
+            return session.output.print(&json!({ "added": name }), text);
+        }
         let text = || format!("mirror {name}: begun; `mirror sync {name}` waits for it");
         session.output.print(&json!({ "added": name }), text)
     })
@@ -155,6 +162,11 @@ async fn status_of(session: &Session, name: &str) -> Result<Status> {
 }
 
 async fn sync(session: &Session, name: &str, allow_shrink: bool) -> Result<()> {
+    let number = next_version(session, name, allow_shrink).await?;
+    session.output.print(&json!({ "name": name, "version": number }), || format!("{name}@{number}"))
+}
+
+async fn next_version(session: &Session, name: &str, allow_shrink: bool) -> Result<u64> {
     status_of(session, name).await?;
     let begun = session.client.invoke(Mirror::at(name).sync(allow_shrink)).await?;
     let bar = output::progress(None);
@@ -173,8 +185,7 @@ async fn sync(session: &Session, name: &str, allow_shrink: bool) -> Result<()> {
         }
     };
     bar.finish_and_clear();
-    let number = ended?;
-    session.output.print(&json!({ "name": name, "version": number }), || format!("{name}@{number}"))
+    ended
 }
 
 async fn all(session: &Session) -> Result<Vec<(String, Status)>> {
