@@ -270,3 +270,24 @@ def test_no_byte_of_a_file_that_is_taken_down_comes_by_another_path(
         time.sleep(2)
         origin.gate.set()
         assert read.result()[0] == 410
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_known_issue_a_mirror_whose_version_is_retired_goes_on(
+    fabric: Fabric, origin: Slow
+) -> None:
+    add(fabric, origin.url)
+    ask(fabric, "dataset", "retire", "obs@1")
+    assert get(fabric, "000", Authorization=f"Bearer {fabric.token}")[0] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_known_issue_a_folder_that_has_become_a_file_is_fetched(
+    fabric: Fabric, origin: Slow
+) -> None:
+    add(fabric, origin.url)
+    origin.files["d/e"] = b"inner"
+    get(fabric, "d/e")
+    origin.files["d"] = origin.files.pop("d/e")
+    ask(fabric, "mirror", "sync", "obs")
+    assert get(fabric, "d") == (200, b"inner")
