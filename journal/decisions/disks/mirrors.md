@@ -56,7 +56,30 @@ A slice then held up to 16 MiB of paths and small files. That is now 8 MiB, sinc
 | | Rival | 15.9 s | 2.4 s | 246 to 297 MiB |
 | | Mirror on five peers, the same | 20.7 s | 0.2 s | 57 to 262 MiB |
 
-Both runs with a kill gave the origin's last tree. The large tree misses the aim for memory either way, so most of that is what holders take to store 2 GB at this rate. It was not traced.
+Both runs with a kill gave the origin's last tree.
+
+## Where the memory went
+
+The guess was that holders take 300 MiB to store 2 GB at that rate. A sample each half second showed otherwise: they took 40 MiB for all the writes, and 250 MiB more in the last three seconds, as their threads rose from 9 to 41.
+That is the commit's audit, which has each holder read 128 bodies at once. The loop allocated buffers only for the first 64 queued reads, and past those each of 32 threads kept pages of its own for each size. Purging at once saved only a third.
+Such reads now wait on the loop. Holders take 60 to 85 MiB, for `publish` too. The owner's rest is probably its window and the 64 MiB of third copies that a router lets linger.
+
+The tree of small files had another cause. Its owner grew by 10 MiB each half second of the *second* pass, which read the tree's pages into the peer's memory of chunks. A pass now reads past the caches. So each pass reads all pages from their holders.
+
+These are from a release build with the first change and without the second. The machine's load was 80 to 170, on four cores that the origin shared. Each mirror's tree was compared with the origin's, and was right.
+
+| Tree and origin | Way | First, s | Unchanged, s | Most memory of any peer, MiB |
+|---|---|---|---|---|
+| 2 GB, nginx | Mirror | 11.1, 11.6, 10.5 | 0.2 | 160, 117, 188 (once 202, in a development build) |
+| | Rival | 13.6, 14.5, 16.9 | 2.6 to 3.7 | 72 to 79 |
+| | Owner killed, origin changed | 15.1 | 0.1 | 94 |
+| 100,000 files, nginx | Mirror | 25.1, 21.9 | 6.5, 7.2 | 216, 217 |
+| | Rival | 27.2, 23.5 | 11.5 | 51 |
+| | Owner killed, origin changed | 32.0 | 8.0 | 213 |
+| 2 GB, SeaweedFS | Mirror | 13.2 | 0.2 | 139 |
+| 100,000 files, SeaweedFS | Mirror | 76.6 | 6.4 | 213 |
+
+Against SeaweedFS, neither the rival nor a kill has been run.
 
 ## In the simulator
 
