@@ -18,6 +18,8 @@ When the site returned, all 198 moves away from it went on, and none had ended 2
 | A tenth, on SSDs | 121 | 600 to 1,200 | 5 |
 | A tenth, on spinning disks, with 1 Gbit/s | 0 | 180, from a calm 130 | 5 |
 | With an allowance for the line, from 384 KiB/s | 0 | 370 to 470 | 2 |
+| **From 768 KiB/s,** on seed 7 | 0 | 500 to 690 | 2.5 |
+| The same with a tenth, on seeds 11 and 12 | 0; 0 | 380 to 520 | 3 |
 
 We had expected the disks, which were 88% busy. The third and fourth rows show that it was the line. Repair's windows allow for jitter, up to twice the round trip, and a crowd's bursts look like jitter. That is more than a line's buffer of 50 ms, so delay never held them back.
 
@@ -25,12 +27,18 @@ So the allowance that [spares the processor](moves-take-what-is-spare.md) now ha
 
 The first 20 s were names. A slot has 740 kB of them, each new holder asked both sources for all its slots at once, and they travel with the calls: role reads took 1.3 s. Long lists are now asked for within the same allowance, which for them begins at the floor. The two were not measured apart.
 
+With that floor the p99 is about twice a warm calm one, and over it in some stretches: the goal is not safely met.
+
 **The price:** on such lines, repair under full load takes about twice as long.
 
 ## Smaller finds
 
-- **Sources took more than their disks could do in time.** A tenth of the bodies were asked for again after a timeout. The disk's backlog assumed that spare work gets a third of the time, where it may get a ninth. It now uses the measured pace. With the allowance too there were no timeouts.
+- **Sources took more than their disks could do in time.** Timeouts turned 10,000 searches to another source, in 76,000 bodies. The disk's backlog assumed that spare work gets a third of the time, where it may get a ninth. It now uses the measured pace. With the allowance too there were 82 at most.
 - **Receivers browsed in vain.** One that wanted three slots of a source's 49 had its segments listed, to fetch in the disk's order what lies megabytes apart. That took a tenth of the simulator's time. It now needs an eighth of the source's slots.
+
+## What was not run
+
+`scenarios/terabytes.toml` itself was stopped after 67 of its 125 minutes, with repair under way, and gave no report. So no outage of two hours has run to its end. The two hours that `docs/capacity.md` gives for a site's replacement are 18 GB a machine at the rate above.
 
 ## What stands in the way
 
