@@ -57,6 +57,19 @@ Letting a method's report lapse under any other build was not tried. It would ch
 The follower's decisions are a machine in the core, which `host`, the role's tests and the simulator all drive. One seed in about 70 ships a sound build, a failing one, a dying one or a release, amid faults that pass.
 Those seeds have faults of their own. The general ones lose disks, and their checkers' excuses know only the director's restarts. All builds there speak one wire, so the model hosts and live tests cover a cut-off [switch](switching-releases.md).
 
+## On 200 peers
+
+`bench/rollout` ran release builds on four cores that other work kept saturated, so with the main job's mix at a small part of its rate. A site lost power for 15 s, and the host of the role's owner was killed.
+
+| Peers, sites | Requests a second | A good build took | Failed |
+|---|---|---|---|
+| 50, 5 | 400 | 128 s | None of 144,000 |
+| 200, 20 | 200 | **600 s, against a goal of 300** | None of 84,000, in the first 410 s |
+
+Each site took about 25 s among 200 peers. An idle machine has not been tried, but the goal is tight there too. After the soak it leaves 11 s a site, and above 128 peers an orderly stop alone may wait 4.5 s, before the start and the next verdict of health.
+Sixty sites would miss it anyway. The remedy is several sites in a turn, which needs sites that share no slot.
+On the 50 peers, `spins`, `migrates` and `dies` halted after 44, 7 and 10 s, and a live bug was replayed after 100,000 further calls and its owner's death. On the 200, `spins` halted after 50 s, and all 400 roles served after the `undo`.
+
 ## Not done
 
 - Replaying captured turns on the new build before it is shipped, which would find a migration's bugs while it can still be undone.

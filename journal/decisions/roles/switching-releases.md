@@ -41,6 +41,8 @@ The first test failed with resets, and only in the ordinary rollout. A process t
 **Not met:** a request that needs more than a second at that moment is cut off, such as a long download. The decision waits for a moment with none, but only for two minutes, since a busy fabric has no such moment. One that begins in the last 3 s is not seen. Keeping the old gateway alive would freeze the format of every operation.
 A client that sends on a connection that has been idle, without looking whether it was closed, fails as it would after the idle timeout.
 
+Between real builds of wire versions 4 and 5, on 30 peers and four busy cores, none of 2,423 calls failed, and the slowest took 3.0 s. Its clients kept their connections and tried nothing twice. A larger fabric has not been timed.
+
 ## Native clients
 
-They are refused with the cause, and must be built with the new release. A client can't replace its own program.
+They are refused with the cause, and must be built with the new release. If only the wire version differs, and not the view rules, they time out instead, and the peers log the cause. A client can't replace its own program.
