@@ -77,11 +77,12 @@ These are from a release build with the first change and without the second. The
 | | Rival | 27.2, 23.5 | 11.5 | 51 |
 | | Owner killed, origin changed | 32.0 | 8.0 | 213 |
 | 2 GB, SeaweedFS | Mirror | 13.2 | 0.2 | 139 |
+| | Rival | 27.9 | 4.8 | 75 |
 | | Owner killed, origin changed | 30.3 | 0.2 | 100 |
 | 100,000 files, SeaweedFS | Mirror | 76.6 | 6.4 | 213 |
 
 With the second change, one run of 100,000 files against nginx took the owner 72 MiB and 28.2 s, in a development build, and its tree was not compared.
-Against SeaweedFS the small files have met neither the rival nor a kill, and the large ones no rival.
+Against SeaweedFS the small files have met neither the rival nor a kill. The large ones met both later, under a higher load than their first run.
 
 ## In the simulator
 
