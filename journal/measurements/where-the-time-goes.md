@@ -130,3 +130,8 @@ The hot roles no longer drown their holders: the busiest peer got 107,000 frames
 3. **More work.** The three hottest roles have a quarter of the slowest role requests, so the calm p99 of roles is 220 to 250 ms.
 
 A request passes 12 packets' ends, for a least 6.7. Site caches missed 58% of their reads, since the clients' own caches now take the easy hits.
+
+## The third question, written before the machines were started
+
+A returning site now serves sooner, gatherers stand near their callers, and several rules about lateness are gone. All of that was shown only in the simulator. Does the full size now meet the storm's p99 and the worst second, twice in a row?
+And does it hold through the brief's other failures, a fifth of the peers pausing and a third of the sites cut off? No smaller cluster has 300 peers returning at once, or a role with 2,500 calls a second.
