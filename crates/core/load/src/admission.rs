@@ -138,6 +138,11 @@ impl Admission {
         }
     }
 
+    /// Whether a queue is put down to a pause.
+    pub fn is_after_pause(&self, now: Time) -> bool {
+        now < self.excused_until
+    }
+
     /// Notes that the peer is running.
     pub fn on_step(&mut self, now: Time) {
         let silence = now - core::mem::replace(&mut self.last_step, now);
@@ -175,7 +180,7 @@ impl Admission {
                 - FALL_PER_MICRO_OF_GROWTH * growth
         } else if self.crowded >= PERIODS_BEFORE_SHEDDING
             && self.wait > longest_wait
-            && now >= self.excused_until
+            && !self.is_after_pause(now)
         {
             -FIRST_FALL
         } else {
