@@ -45,3 +45,8 @@ A link is now opened at the sixth frame and not the fourth, since a handshake co
 | None while keys spread, and those get 1 s in place of 2 | -471 | 5.51 | 0.90 |
 
 The last is the best, but moved two other tests that rest on one schedule past their limits: 3.31 frames a chunk read for 3.3, and a download of 2.5 s for 2.
+
+## A fourth: lines at twice their speed
+
+`chunks_wait_under_3_s_…` failed with 3,274 ms on one seed, though twelve seeds' mean had hardly moved, from 2,230 to 2,320. The hold steered the slowest chunk of a second to 2 s, which left little room.
+It now steers it to 1.5 s. The mean is 2,110 ms and the worst 2,727, and 1.8% fewer requests are served during the flood.

@@ -146,7 +146,7 @@ impl Transfers {
         }
         self.size = self.size.filter(|_| span.has_surplus).map(|size| {
             // Its lines are not equally full, so the mean hides the queue of the slowest.
-            let taken = taken.max(span.longest / 2);
+            let taken = taken.max(span.longest * 2 / 3);
             let fits = size * SPAN.div_duration_f64(taken).min(3.0);
             let fits = if taken < SPAN { fits } else { fits.min(moved) };
             ((size + fits) / 2.0).max(LEAST)
