@@ -50,3 +50,8 @@ The last is the best, but moved two other tests that rest on one schedule past t
 
 `chunks_wait_under_3_s_…` failed with 3,274 ms on one seed, though twelve seeds' mean had hardly moved, from 2,230 to 2,320. The hold steered the slowest chunk of a second to 2 s, which left little room.
 It now steers it to 1.5 s. The mean is 2,110 ms and the worst 2,727, and 1.8% fewer requests are served during the flood.
+
+## One threshold was too few
+
+With one threshold, a single late packet also made a process of a 48-peer fabric count all hosts as busy, and so send more bodies as datagrams, with parity. On busy hosts that cost 3.5% more packets, and `hosts_with_a_quarter_to_spare_…` found them 84% busy where it allows 82.
+That one judgement is back at 128 members. Eight seeds are 74 to 81% busy, and were 74 to 84.

@@ -62,6 +62,8 @@ impl Reading {
 pub struct Remotes {
     /// Whether the fabric is so large that some host on a frame's way is always late, if any is.
     pub(crate) is_large: bool,
+    /// Whether it is so large that one host's queue speaks for the others.
+    pub(crate) are_hosts_alike: bool,
     /// This peer's site.
     home: Option<SiteId>,
     own: Reading,
@@ -80,6 +82,7 @@ impl Remotes {
     /// Takes the size of the fabric, and the site of this process if it is a member.
     pub(crate) fn on_view(&mut self, cx: &Cx, view: &View, home: Option<SiteId>) {
         self.is_large = view.roster_len() > cx.probe.scale.thrifty_searches;
+        self.are_hosts_alike = view.roster_len() > cx.probe.scale.patient;
         self.home = home;
     }
 
@@ -114,7 +117,7 @@ impl Remotes {
 
     /// A host has kept a packet waiting so long. If it is short of CPU, so are others like it.
     pub(crate) fn on_queue(&mut self, now: Time, wait: Duration) {
-        if self.is_large && wait >= BUSY {
+        if self.are_hosts_alike && wait >= BUSY {
             self.busy_until = now + MEMORY;
         }
     }
