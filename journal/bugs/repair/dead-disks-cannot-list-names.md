@@ -26,3 +26,5 @@ If all missing holders are back, a move whose other members all remember may tak
 Harsh seed 1642008232 showed a second case: a stand-in's disk died while the survivor was paused. Its fellow had all its names, but could not catch up without the survivor, and only that counted. Having taken the names now does.
 
 A slot still waits if nobody has heard the dead disk, and another of its keepers has rebooted. That one may have been rolled back, and read errors may pass, so a survivor's disk could have the only copy of a name. For a stand-in's the wait is needless if the rebooted one was missing all along, but views don't say which holder is which. It also waits if an order has ever named a peer of the slot, or if the dead disk is the one that makes way for the first of two.
+
+The scenario that showed the wait after a reboot failed 51 seeds of 300 on `967bb1cf`, and none of 1,169 on `cd5cbe3b`. Which commit between them did that was not traced. None changed the rule above, so the known issue stays, and the scenario is now a plain test.

@@ -153,8 +153,7 @@ fn known_issue_an_order_covers_no_earlier_start_that_is_admitted_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "nobody has heard the dead disk")]
-fn known_issue_a_refilled_slot_waits_for_a_dead_disk_beside_a_holder_that_rebooted() {
+fn no_slot_waits_in_a_fabric_with_a_dead_disk_beside_a_holder_that_rebooted() {
     let scenario = "
         name = 'a-dead-disk-beside-a-reboot'
         duration = '20000ms'
@@ -182,11 +181,7 @@ fn known_issue_a_refilled_slot_waits_for_a_dead_disk_beside_a_holder_that_reboot
     ";
     for seed in 1642008232..1642008432 {
         let report = stock().run(&Scenario::parse(scenario).unwrap(), seed).unwrap().report;
-        if let Some(violation) = report.violations.first() {
-            let says = |words| violation.detail.contains(words);
-            assert!(says("waits_for") && says("\"peer-5\""), "seed {seed}: {report}");
-            panic!("nobody has heard the dead disk");
-        }
+        assert!(report.violations.is_empty(), "seed {seed}: {report}");
     }
 }
 

@@ -234,6 +234,16 @@ fn a_crashed_original_with_no_view_since_the_copy_stays_apart_from_a_majority_of
 /// Its word that it is damaged must not stand for a later start that goes on from its data.
 #[test]
 fn a_clone_that_reads_as_damaged_once_still_keeps_its_original_out() {
+    assert_a_damaged_clone_keeps_its_original_out(true);
+}
+
+#[test]
+#[should_panic(expected = "it has joined")]
+fn known_issue_a_clone_that_stays_damaged_lets_its_original_in() {
+    assert_a_damaged_clone_keeps_its_original_out(false);
+}
+
+fn assert_a_damaged_clone_keeps_its_original_out(does_damage_pass: bool) {
     let node = 0;
     let (mut fabric, originals) = cloned_before(append_to_all);
     let files = fabric.disks[node].files().filter(|it| it.0.starts_with("roles-"));
@@ -248,7 +258,9 @@ fn a_clone_that_reads_as_damaged_once_still_keeps_its_original_out() {
     assert!(fabric.warnings.iter().any(|it| it.contains("lost records")));
     assert!(fabric.peers[node].as_ref().unwrap().is_listed());
 
-    fabric.disks[node].insert(&journal, &[whole.into()]);
+    if does_damage_pass {
+        fabric.disks[node].insert(&journal, &[whole.into()]);
+    }
     fabric.start(node);
     fabric.stalled = None;
     fabric.wait(20);

@@ -76,7 +76,7 @@ impl Draft<'_> {
         let ran_until_then =
             |it: &&Member| it.admitted < cold_start && (it.is_up() || it.since >= cold_start);
         let last = self.base.member(peer).filter(ran_until_then).and_then(|it| it.incarnation);
-        // A process that owed its word has written nothing.
+        // No slot has gone on from the folder of a process that owed its word.
         if let Some(process) = last.filter(|_| is_doubtful && !member.owes_reach()) {
             let kept = &member.successions[member.successions.len().saturating_sub(KEPT - 1)..];
             let all = [kept, &[Succession { process, version, found: None }]].concat();
