@@ -48,7 +48,9 @@ fn spread_due(view: &View) -> Option<Spread> {
     let picks = places(0)
         .flat_map(|a| places(a + 1).flat_map(move |b| places(b + 1).map(move |c| [a, b, c])));
     let best = picks.map(|picks| spread(view, &picks.map(|at| some[at]))).max();
-    best.or_else(|| Some(spread(view, &some)))
+    // Beside two takers, the third copy goes to whoever is up, in either one's region.
+    let (regions, _, sites) = spread(view, &some);
+    best.or(Some((regions, false, sites)))
 }
 
 /// Whether a move starts that takes a region or a site from the slot, though the holder that leaves can write,
