@@ -37,7 +37,7 @@ The first run kept every quorum, and roles still waited 6 s. Each step below is 
 | The same, watched from outside the region | 1.4 to 1.5 s | |
 | 15 sites of 8, watched from outside | 1.2 to 1.4 s | Not run before. A site was watched by the four before it, which are mostly its neighbours |
 | 60 sites of one peer | 13.7 to 14.5 s | Homes were pooled by their ids, so every group's first two delegates were in the dead region. When all delegates are late, a prover takes the network for slow, and waits. No view was decided until the power came back |
-| The same, with no group across regions | 1.7 to 1.9 s | |
+| The same, with no group across regions | 1.7 to 1.9 s | On about one seed in twelve, 5.3 s. Lost packets had raised a false alarm in the 10 s before, so that machine's only monitor was sparing it. Such a machine now has two |
 
 The order in which members step in for the proposer also takes turns by region. That was not measured by itself.
 

@@ -4,7 +4,7 @@
 //! One monitor is in the target's site, where probes are cheap and quick and meet no NAT. If the
 //! two could die together unnoticed, there is also one at another site. The helpers are the
 //! monitor's own monitor and two of its neighbours, so it reaches them at once. For a target in a
-//! named region, the far monitor and its helpers are all [outside that](abroad).
+//! named region, there are two far monitors, which with their helpers are all [outside that](abroad).
 
 use super::abroad;
 use super::duties::neighbours;
@@ -14,6 +14,9 @@ use selvedge_types::{PeerId, SiteId};
 use selvedge_view::View;
 
 const DISTANT_HELPERS: usize = 2;
+/// After a false alarm a monitor spares its target for a while, and among a whole region's machines
+/// one is often being spared.
+const MONITORS_ABROAD: usize = 2;
 /// With the four that probe, so many that a peer which has lost half of its links is still found.
 const BYSTANDERS: usize = 12;
 
@@ -57,17 +60,19 @@ pub(super) fn monitors(dcx: &DetectorCx, target: PeerId) -> impl Iterator<Item =
     let near = mate(view, target, Way::Back);
     let far = near.is_none_or(|mate| may_die_unnoticed(dcx, target, mate)).then(|| {
         let is_elsewhere = |&it: &PeerId| site(view, it) != site(view, target);
-        let abroad = abroad::watchers(view, target).next();
-        abroad.or_else(|| neighbours(view, target).into_iter().find(is_elsewhere))
+        let mut abroad = abroad::watchers(view, target);
+        let mut far: [_; MONITORS_ABROAD] = core::array::from_fn(|_| abroad.next());
+        far[0] = far[0].or_else(|| neighbours(view, target).into_iter().find(is_elsewhere));
+        far
     });
-    near.into_iter().chain(far.flatten())
+    near.into_iter().chain(far.into_iter().flatten().flatten())
 }
 
 pub(super) fn helpers(view: &View, target: PeerId, monitor: PeerId) -> Vec<PeerId> {
     let near = mate(view, monitor, Way::Back).filter(|&mate| mate != target);
-    let mut abroad = abroad::watchers(view, target);
-    if abroad.next() == Some(monitor) {
-        let far = abroad.take(DISTANT_HELPERS).filter(|&it| Some(it) != near);
+    if abroad::watchers(view, target).take(MONITORS_ABROAD).any(|it| it == monitor) {
+        let far = abroad::watchers(view, target).skip(MONITORS_ABROAD).take(DISTANT_HELPERS);
+        let far = far.filter(|&it| Some(it) != near);
         return far.chain(near).collect();
     }
     let mut far = neighbours(view, monitor);
@@ -96,7 +101,7 @@ pub(super) fn bystanders(view: &View, target: PeerId, monitor: PeerId) -> Vec<Pe
 
 /// Those whose monitor `peer` may be, and the monitors whose helper it may be.
 fn circle(view: &View, peer: PeerId) -> impl Iterator<Item = PeerId> + use<> {
-    let abroad = abroad::ahead(view, peer, 1 + DISTANT_HELPERS);
+    let abroad = abroad::ahead(view, peer, MONITORS_ABROAD + DISTANT_HELPERS);
     neighbours(view, peer).into_iter().chain(mate(view, peer, Way::Forward)).chain(abroad)
 }
 
