@@ -72,3 +72,17 @@ The new p99 at 0.1 is the surge's two seconds, and is about 85 ms after them. **
   Other roles' p99 is 1.8 s and not the 0.36 s that they have at the usual rate, though the next two roles are then hot themselves.
 - **Gathered calls lose the replica's direct reply.** In `hot-crowd.toml` the second and third roles are now gathered too, and the other roles' p99 went from 148 to 189 ms, past that file's limit of 170.
 - Messages between roles and arguments over 4 KiB are still never gathered, and a fabric with no machine beside the holders has no gatherer.
+
+## A surge that was missed by a hair
+
+`hot-crowd.toml` began to fail after unrelated changes had shifted its schedule. Its hottest role's callers repeat, so they made a surge only once a call had waited 50 ms. The owner took a turn with waits of 43 ms, let it pass, and was then starved.
+The builds before and after those changes found the surge 90 to 470 ms into the load, on eight seeds each. The bar is now `BUSY`, 15 ms. These are the first 3 s, on seeds 1 to 5.
+
+| Bar | The worst second's p99, ms | Surges |
+|---|---|---|
+| 50 ms | 929, 721, 454, 590, 889 | 1 |
+| 15 ms | 344, 721, 454, 590, 288 | 1 |
+| 5 ms | 281, 266, 496, 268, 296 | 2 or 3, so roles whose hosts cope are gathered |
+
+An owner whose last turn before it starves has shorter waits still finds the surge late. So the whole scenario on seed 2 has a p99 of 442 ms with either 15 or 50, past its limit of 400. The rate since the first call, with repeats, might tell sooner, and was not tried.
+Of seeds 1 to 6, four now meet the scenario's limits, where two did. Seed 6 misses them with either bar, and is worse with 15 ms: it has a second surge, and the other roles' p99 is 230 ms for 162.

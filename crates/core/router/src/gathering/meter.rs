@@ -5,6 +5,7 @@
 //! machine has had room, for a long time.
 
 use super::hot_roles::HEAT_LIFE;
+use selvedge_net::BUSY;
 use selvedge_types::net::{Endpoint, LATE};
 use selvedge_types::request::Heat;
 use selvedge_types::{Cx, Duration, RoleId, Table, Time};
@@ -202,8 +203,8 @@ impl Role {
         };
         let rate = (self.burst.calls >= calls).then(|| self.burst.end(arrived))?;
         let callers = self.callers.len() as u32;
-        // A machine that is late has no time to find out.
-        let seem_many = self.repeats <= callers / 4 || now - arrived >= LATE;
+        // A machine with a queue has no time to find out, since its next turn may be far off.
+        let seem_many = self.repeats <= callers / 4 || now - arrived >= BUSY;
         let are_many =
             self.is_crowded || !self.has_misled && callers > SURGE_CALLS * 2 / 3 && seem_many;
         (rate >= least
