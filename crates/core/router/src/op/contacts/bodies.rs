@@ -264,6 +264,11 @@ impl Run<'_, '_> {
         // If the read goes on after this, the whole was not the chunk.
         self.contacts.has_read_in_vain |= whole.is_some();
         self.contacts.download.take_if(|_| whole.is_some());
+        // A hedge that came second is asked for no more, so the read must not wait for it.
+        let is_done = |(op, _): (OpId, _)| !self.flows.down.is_owed(op.0, peer);
+        if !takes_over && whole.is_none() && self.progress(peer).is_some_and(is_done) {
+            self.contacts.forget(peer);
+        }
         whole
     }
 
