@@ -41,6 +41,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Keys for S3](decisions/disks/s3-keys.md)
 - [A site fetches a chunk once](decisions/disks/site-cache.md)
 - [A file's takedown destroyed other files](decisions/disks/takedown-spares-shared-parts.md)
+- [The index in spare memory](decisions/disks/the-index-in-spare-memory.md)
 - [Telling an unmounted volume from a wiped disk](decisions/disks/unmounted-volume.md)
 - [Watches](decisions/disks/watches.md)
 
@@ -57,11 +58,13 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Flow control for chunks](decisions/network/flow-control.md)
 - [Going through other peers](decisions/network/forwarding.md)
 - [The gateway on thin lines, behind proxies and in small containers](decisions/network/gateway-on-real-lines.md)
+- [Gatherers stand near their callers](decisions/network/gatherers-near-their-callers.md)
 - [Gathering a hot role's callers](decisions/network/gathering-callers.md)
 - [Homes on thin uplinks](decisions/network/homes.md)
 - [Four ways in which real hosts differed from the tests'](decisions/network/hosts-as-they-are.md)
 - [A role is hot by its rate, and everybody is told](decisions/network/hot-roles-by-rate.md)
 - [A role hotter than its holders' machines](decisions/network/hot-roles.md)
+- [Large chunks are held too](decisions/network/large-chunks-are-held-too.md)
 - [Links and the event loop](decisions/network/links.md)
 - [Datagrams within a site and a region](decisions/network/near-datagrams.md)
 - [One HTTP client's flood](decisions/network/one-clients-flood.md)
@@ -71,9 +74,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Reaching a peer: a link of its own, or a door into its site](decisions/network/reaching-peers.md)
 - [A site's return, and hosts that are short of CPU](decisions/network/returns-and-slow-hosts.md)
 - [Routing: ranking, hedging and learning of views](decisions/network/routing.md)
+- [Rules that earned nothing](decisions/network/rules-that-earned-nothing.md)
 - [A slow host sheds sooner, and more](decisions/network/shedding-sooner.md)
 - [Shortages that pass](decisions/network/shortages-that-pass.md)
 - [Hosts that are short of CPU](decisions/network/starved-hosts.md)
+- [What a returning site waits for](decisions/network/what-a-return-waits-for.md)
 
 ### Placement
 
@@ -82,6 +87,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Handing over before deleting](decisions/placement/handing-over-before-deleting.md)
 - [Health that counts durable copies](decisions/placement/health.md)
 - [How holders level their chunks](decisions/placement/levelling-chunks.md)
+- [Long outages](decisions/placement/long-outages.md)
 - [A chunk with no good copy was forgotten](decisions/placement/lost-chunks.md)
 - [Moves take what is spare](decisions/placement/moves-take-what-is-spare.md)
 - [Placement: capped rendezvous hashing without scoring every pair](decisions/placement/placement.md)
@@ -93,7 +99,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Roles
 
-- [A failover of 0.8 s was built, and taken back](decisions/roles/a-shorter-failover.md)
+- [A lost site's roles wait 0.8 s, not 0.9](decisions/roles/a-shorter-failover.md)
 - [A turn writes only the record that it has seen](decisions/roles/a-turn-writes-only-the-record-that-it-has-seen.md)
 - [Compacting a role in parts](decisions/roles/compacting-in-parts.md)
 - [Copying a large, busy role over a thin line](decisions/roles/copying-roles.md)
@@ -136,6 +142,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The simulator](decisions/tools/simulator.md)
 - [Saying where a request waited](decisions/tools/slow-requests.md)
 - [Steady CI](decisions/tools/steady-ci.md)
+- [Terabytes without their bytes](decisions/tools/terabytes-without-their-bytes.md)
 - [Work that was set aside](decisions/tools/work-that-was-set-aside.md)
 
 ### Views
@@ -187,6 +194,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Requests per core](measurements/requests-per-core.md)
 - [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
+- [The twentieth, by cause](measurements/the-twentieth-by-cause.md)
 - [What is left of a request](measurements/what-is-left-of-a-request.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
@@ -358,6 +366,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A fetch followed the link that the one before it had made](bugs/datasets/a-fetch-followed-its-own-link.md)
 - [A fetched name changed its kind](bugs/datasets/a-fetched-name-changed-its-kind.md)
 - [A late untag undid a later tag](bugs/datasets/a-late-untag-undid-a-later-tag.md)
+- [A miss was taken for an absence](bugs/datasets/a-miss-taken-for-an-absence.md)
 - [A resumed download of `latest` joined two versions](bugs/datasets/a-resumed-latest-was-spliced.md)
 - [A retired version read as zeros](bugs/datasets/a-retired-version-read-as-zeros.md)
 - [A file that was being saved was left out](bugs/datasets/a-saved-file-was-left-out.md)
@@ -490,8 +499,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A confirmation of the view never gained priority](bugs/network/a-confirmation-never-gained-priority.md)
 - [A home's late start renewed a read's 10 s](bugs/network/a-homes-late-start-renewed-a-read.md)
+- [A pause passed for a shortage](bugs/network/a-pause-passed-for-a-shortage.md)
 - [A read of very late holders never gained priority](bugs/network/a-read-never-gained-priority.md)
 - [A read that had lost its source ran out of time in a moving queue](bugs/network/a-read-that-lost-its-source-ran-out-of-time.md)
+- [A read waited for a hedge that was over](bugs/network/a-read-waited-for-a-hedge-that-was-over.md)
 - [A returned site got small packets](bugs/network/a-returned-site-got-small-packets.md)
 - [A robbed host refused its own requests](bugs/network/a-robbed-host-refused-its-own-requests.md)
 - [A slow card seemed to hold megabytes](bugs/network/a-slow-card-seemed-to-hold-megabytes.md)
@@ -519,6 +530,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Thin lines passed for busy hosts](bugs/network/thin-lines-passed-for-busy-hosts.md)
 - [Two clients shared a UDP port](bugs/network/two-clients-shared-a-port.md)
 - [Two moments in a queue renewed a read's 10 s](bugs/network/two-moments-in-a-queue-renewed-a-read.md)
+- [Votes strained their proposer](bugs/network/votes-strained-their-proposer.md)
 - [Delay that wanders throttles a link](bugs/network/wandering-delay-throttles-a-link.md)
 - [Where slow chunks waited](bugs/network/where-slow-chunks-waited.md)
 - [Writes failed on a line that still delivered](bugs/network/writes-failed-on-a-line-that-delivered.md)
