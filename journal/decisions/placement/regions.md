@@ -55,3 +55,14 @@ The order in which members step in for the proposer also takes turns by region. 
 | Bytes between sites | 211 to 224 MB | 212 to 224 MB |
 
 A write waits for the second nearest holder. Without names, that is sometimes in the owner's own region, which is just the case that a blackout stops. So the median call costs 9 ms more, and no more bytes are sent.
+
+## Results
+
+`region-blackout` on seeds 9101 to 9110: roles waited 1.2 to 1.4 s, and no request failed. With each peer a site, twelve seeds gave 1.3 to 1.8 s.
+
+Live, 15 peers in five sites lost a region of six for 12 s. Roles waited 0.99 and 1.04 s in two runs, and no request failed.
+Two earlier runs, before the second monitor and on a machine with several times more work than cores, gave 6.5 and 9.1 s. One site's loss took 5.2 s then, and 40 peers did not keep up at all.
+
+## The sweep
+
+Seed 2643 moved a second copy into the smaller of two regions. The check was wrong: only two peers took slots, and it asked of three copies what holds for a pair. No peer of the larger region was up to take it.

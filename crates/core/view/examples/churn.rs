@@ -36,7 +36,7 @@ struct Setting {
     sites_lost: f64,
     /// Each host's passing outages in a year. Half are restarts of 2 minutes, and the rest last 2 hours on average.
     outages: f64,
-    /// The seconds until a chunk that a holder has missed is on a stand-in.
+    /// The seconds until a chunk that a holder has missed would be on a stand-in, if peers had those.
     stand_in: f64,
 }
 
@@ -50,7 +50,7 @@ const USUAL: Setting = Setting {
     lost: 2.0,
     sites_lost: 0.0,
     outages: 12.0,
-    stand_in: 35.0,
+    stand_in: f64::MAX,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -499,8 +499,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 #[test]
 fn a_lost_host_is_replaced_within_half_an_hour_and_stand_ins_shorten_the_time_on_two_disks() {
     let setting = Setting { hosts: 250.0, sites: 15.0, up: 400.0, days: 10.0, lost: 10.0, ..USUAL };
-    let with = World::new(setting).run();
-    let without = World::new(Setting { stand_in: f64::MAX, ..setting }).run();
+    let with = World::new(Setting { stand_in: 35.0, ..setting }).run();
+    let without = World::new(setting).run();
     assert!(with.tally.repairs.len() >= 3 && with.repair_minutes(0.5) < 30.0);
     assert!(with.tally.on_two * 1.5 < without.tally.on_two);
     assert_eq!(with.tally.lost, 0);
