@@ -135,3 +135,39 @@ A request passes 12 packets' ends, for a least 6.7. Site caches missed 58% of th
 
 A returning site now serves sooner, gatherers stand near their callers, and several rules about lateness are gone. All of that was shown only in the simulator. Does the full size now meet the storm's p99 and the worst second, twice in a row?
 And does it hold through the brief's other failures, a fifth of the peers pausing and a third of the sites cut off? No smaller cluster has 300 peers returning at once, or a role with 2,500 calls a second.
+
+## The third table
+
+`f0677dea`, from `cargo install`, on 500 fresh machines of two cores. It is one run. This build is guided and the last was not, and these hosts stole a little less, so the gain is not all that of the changes. Six small mends of the core came after it.
+
+| 4,000 peers, 150,000 requests a second, 60 s | The limit | The goal | The second table | Now |
+|---|---|---|---|---|
+| Until the last answer, s | 60.1 | | 60.8 | 60.4 |
+| Of each machine's 60 s, busy or stolen | 21 | | 36 | 30 |
+| Failed, of 8.86 million, the stranded apart | 0 | Under 89 | 59 | 0 |
+| Lost writes; wrong answers; broken promises | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Chunk read: median; p99, ms | 2; 120 | | 8; 299 | 6; 155 |
+| Chunk write | 50; 120 | | 77; 364 | 70; 210 |
+| Role read | 70; 120 | | 94; 471 | 90; 244 |
+| Role write | 80; 125 | | 101; 514 | 94; 257 |
+| Storm p99, ms; its p99.9, s | 125 | 250 | 425; 6.6 | 233; 1.4 |
+| The worst second's p99, s | 0.6 | 1.5 | 5.8 | **1.8** |
+| Longest without an owner; one view, s | 0.6; 0.3 | 2; 5 | 1.25; 0.52 | 1.31; 0.92 |
+| Running peers marked down | 0 | 0 | 0 | 0 |
+| **Phases: seconds until half of the machines; 90%; the last** | | | | |
+| Founding | 0.5 | | 11.9; 12.3; 14.2 | 12.0; 12.4; 13.5 |
+| Preload | 1.1 | | 7.4; 8.7; 18.7 | 6.1; 6.9; 8.4 |
+| The load's last answer | 60.1 | | 60.1; 60.2; 60.8 | 60.1; 60.1; 60.4 |
+| The first view after the loss | 0.4 | | 0.5; 0.6; 0.7 | 0.5; 0.5; 0.7 |
+| Return, until a machine's peers are all ready | 1 | | 18.8; 20.4; 22.1 | 18.1; 20.2; 21.1 |
+| Read-back, from second 75 | 0.3 | | 1.3; 1.6; 2.8 | 1.1; 1.4; 2.4 |
+| **The load up to the 90%, in percent of a machine** | | | | |
+| Computing | | | 14 | 8 |
+| Sending | | | 34 | 30 |
+| Disk | | | 3 | 3 |
+| Waiting for the core, which the host had taken | | | 12 | 10 |
+| Idle | | | 40 | 50 |
+
+**One goal is missed.** The return now slows two seconds, not five, to 1.8 and 1.4 s, and its second wave has gone. Site 0's clients still have 28% of the slowest 2% of requests. The three hottest roles have 30% of the slowest role reads, and keep the calm p99 of roles near 200 ms.
+
+**What stands in the way.** A request still passes about 12 packets' ends for a least 6.7, and sending takes nearly four times what computing does. Founding and readiness after a return are the phases furthest from their limits, and neither fails a request.
