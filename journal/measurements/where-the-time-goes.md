@@ -138,7 +138,7 @@ And does it hold through the brief's other failures, a fifth of the peers pausin
 
 ## The third table
 
-`f0677dea`, from `cargo install`, on 500 fresh machines of two cores. It is one run. This build is guided and the last was not, and these hosts stole a little less, so the gain is not all that of the changes. Six small mends of the core came after it.
+`f0677dea`, from `cargo install`, on 500 fresh machines of two cores. It is one run. This build is guided and the last was not, and these hosts stole a little less, so the gain is not all that of the changes. Several small mends of the core came after it.
 
 | 4,000 peers, 150,000 requests a second, 60 s | The limit | The goal | The second table | Now |
 |---|---|---|---|---|
@@ -171,3 +171,18 @@ And does it hold through the brief's other failures, a fifth of the peers pausin
 **One goal is missed.** The return now slows two seconds, not five, to 1.8 and 1.4 s, and its second wave has gone. Site 0's clients still have 28% of the slowest 2% of requests. The three hottest roles have 30% of the slowest role reads, and keep the calm p99 of roles near 200 ms.
 
 **What stands in the way.** A request still passes about 12 packets' ends for a least 6.7, and sending takes nearly four times what computing does. Founding and readiness after a return are the phases furthest from their limits, and neither fails a request.
+
+### The other failures
+
+One more run of that build, on the same machines, had [the brief's other failures](../../bench/many_hosts/other-failures.toml). At second 10, 800 peers paused for 2 to 4 s. From second 30 to 42, 20 of the 60 sites were cut off. The main job was not run again, since two passing runs in a row were already out of reach.
+
+| | The goal | Measured |
+|---|---|---|
+| Lost writes; wrong answers; broken promises | None | None |
+| Running peers marked down | None | None |
+| The pauses: the worst second's p99; seconds until it is under 600 ms | | 4.9 s; 5 |
+| Failed, of 8.33 million, the stranded apart | | 147,359 (1.8%) |
+| Over 1% of some kind fails until | 5 s after the heal | **10 s after it** |
+| Longest without an owner; one view | | 15.9 s; 8.1 s |
+
+A slot with two holders behind the cut must fail while that lasts. The failures after the heal need not happen, and were not traced. The simulator's 144 peers fail nothing that is asked after a heal, so it does not show this. There, needless searches for detours are a fifth of all frames after a heal, which is the first thing to look at.
