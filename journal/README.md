@@ -198,6 +198,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [What is left of a request](measurements/what-is-left-of-a-request.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
+- [Years of churn, with the real planner](measurements/years-of-churn.md)
 
 ## Checks and reviews
 
@@ -207,6 +208,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
 - [The tests that changed from `954cd35a` to `472cc44b`](reviews/changed-tests-of-472cc44b.md)
 - [Changed tests, checkers and promises since `8bcc9870`](reviews/changed-tests-since-8bcc9870.md)
+- [Changed tests, checkers and promises since `8eb16274`](reviews/changed-tests-since-8eb16274.md)
 - [Checking dozes and rebuffs](reviews/checking-dozes-and-rebuffs.md)
 - [Trying to break "sites before shares"](reviews/checking-sites-and-hosts.md)
 - [Checking uplinks, quiet proofs and stand-ins](reviews/checking-uplinks-and-quiet-proofs.md)
@@ -224,6 +226,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The promises, checked again on `c54aca23`](reviews/promises-checked-again-on-c54aca23.md)
 - [Each promise, checked from outside](reviews/promises-checked-from-outside.md)
 - [The promises, checked on `1bcf6e86`](reviews/promises-checked-on-1bcf6e86.md)
+- [The promises, checked on `967bb1cf` and `6bb6d23d`](reviews/promises-checked-on-6bb6d23d.md)
 - [The promises, checked on `9e969d87`](reviews/promises-checked-on-9e969d87.md)
 - [The promises, checked on `d23e178c`](reviews/promises-checked-on-d23e178c.md)
 - [The promises, checked on `f97a3c99` and `f9a35029`](reviews/promises-checked-on-f9a35029.md)
