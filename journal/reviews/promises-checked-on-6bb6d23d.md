@@ -10,7 +10,7 @@ It had four shared cores of a machine whose load average was 30 to 215. On `6bb6
 | P70, histories | A clone read its journal as damaged once, and crashed before it had recorded that. Its original then joined the clones, lost four acknowledged appends, and no fork was reported. `8eb16274` held. But that build lost data in the opposite case, two true folders behind damaged starts, where `declare-lost` led to 9 wrong reads of 80 | [Mended](../bugs/views/a-damaged-start-shut-an-intact-copy-out.md). Both cases held |
 | P148 | A `rollout start` within a second of a switch's decision left some hosts on each release, in 4 runs of 4. It shows only if hosts report out of step | Mended, as seen on `ac197c32` |
 | P170 | With no fault, 404 for files that the origin had: after `dataset commit --delete`, amid a second `mirror add`, right after the first, for a long path, and for a folder not yet read | Mended. Two ways to get stuck are known issues |
-| P141 | While one holder of three is killed and restarted about once a second, the stock command stores up to 4 MB under a quota of 3 MB. `token list` shows the excess. `8eb16274` does the same. Holders that pause, hang or are cut off do no such harm | **Open,** in 2 tries of 4, and 11 of 12 on `f0677dea`. Not traced |
+| P141 | While one holder of three is killed and restarted about once a second, the stock command stores up to 4 MB under a quota of 3 MB. `token list` shows the excess. `8eb16274` does the same. Holders that pause, hang or are cut off do no such harm | **Open,** in 2 tries of 4, and 10 of 11 on `f0677dea`. Not traced |
 | P160 | A region lost power about 7 s after another had restarted. One of its peers was marked down only for silence, so writes waited 4.5 s, not 3. None failed | **Open,** in 1 blackout of 11, and once on `f0677dea`. The other ten took at most 1.2 s. The recorder did not stall, but an overloaded peer is [meant to be found slowly](../../crates/core/detector/README.md), and that was not ruled out |
 | G7 | A write of 60 bytes under a pin began 25 ms into a cut of two peers of five. A gateway of the majority had not answered it after 14 s, while it answered others promptly | **Open,** seen once. Not traced. [The last check](promises-checked-on-f9a35029.md#runs-that-did-not-hold) saw one of 13.9 s |
 
