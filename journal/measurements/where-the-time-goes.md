@@ -186,3 +186,8 @@ One more run of that build, on the same machines, had [the brief's other failure
 | Longest without an owner; one view | | 15.9 s; 8.1 s |
 
 A slot with two holders behind the cut must fail while that lasts. The failures after the heal need not happen, and were not traced. The simulator's 144 peers fail nothing that is asked after a heal, so it does not show this. There, needless searches for detours are a fifth of all frames after a heal, which is the first thing to look at.
+
+## The fourth question, written before the machines were started
+
+The goals are set first for 280 machines of **one** core, and no build has run there since `954cd35a` failed 8.4%. Does today's hold, when four peers, a client and the tunnel share one core that the host may take away?
+And do requests go on failing after a healed cut at that size too? One machine has neither stolen time nor the paths that must open again, which begin above 256 machines. If 280 show it, their records can be traced without the full size.
