@@ -191,3 +191,25 @@ A slot with two holders behind the cut must fail while that lasts. The failures 
 
 The goals are set first for 280 machines of **one** core, and no build has run there since `954cd35a` failed 8.4%. Does today's hold, when four peers, a client and the tunnel share one core that the host may take away?
 And do requests go on failing after a healed cut at that size too? One machine has neither stolen time nor the paths that must open again, which begin above 256 machines. If 280 show it, their records can be traced without the full size.
+
+## The fourth table
+
+`6f3395fd`, as a release build that is not guided, on 280 machines of one core: 1,120 peers in all sixty sites, with 42,000 requests a second. Each column is one run. The first is from an earlier rig and other machines, whose site 0 had four times the others' rate.
+
+| | The goal | `954cd35a`, the main job | The main job | The other failures |
+|---|---|---|---|---|
+| Failed, the stranded apart | 0.001% | 8.4% | **0.33%** | **13%** |
+| Lost writes; wrong answers | None | None | None | None |
+| Storm p99; the worst second's | 250 ms; 1.5 s | Over 1% failed | **815 ms; over 1% failed** | Over 1% failed |
+| Longest without an owner; one view, s | 2; 5 | 72; 44 | **2.2**; 1.5 | 18; 12 |
+| Running peers marked down | 0 | 8 | 0 | 0 |
+| The median machine under calm load: idle; stolen, in percent | | 17; 12 | 35; 6 | 36 |
+
+**One core does not hold,** though the hot roles no longer collapse: the hottest failed 192 calls. The main job's failures have two causes.
+
+1. **The load's first seven seconds** have nearly half of them. An idle fabric gets its full rate at once, with cold caches and paths. Machines then pass 21 MB a second, not 14, and the median one is 10% idle.
+2. **Four machines of the returned site** have most of the rest. They were never idle for 25 s after their start, and their hosts took a fifth to two thirds of the core.
+
+After the healed cut, the fabric did not recover in the 18 s that were left. Machines passed twice their calm packets, and the median one was 3 to 13% idle.
+
+The report also flagged 277 peers as silent since the last view. That view came at second 76.4, and each machine's records were copied when its own client ended, which for half of them was by 76.5. Copy records only when every client has ended.
