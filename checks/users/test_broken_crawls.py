@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import shutil
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
@@ -240,3 +241,37 @@ def test_known_issue_lftp_passes_over_a_file_that_fails(fabric: Fabric, server: 
     passed = f"location /d/ {{ proxy_pass {fabric.url(0)}; }}" if server == "gateway" else ""
     with nginx(f"location ~ a.csv {{ return 410; }} {passed}") as address:
         refusal(lftp(f"http://{address}/d/obs/{number}/"))
+
+
+def outcome(url: str, start: str) -> tuple[bool, dict[str, bytes]]:
+    """Whether a renamed lftp that has `OLD` fails, and what it has then."""
+    shutil.rmtree("copy", ignore_errors=True)
+    Path("copy").mkdir()
+    for name, data in OLD.items():
+        Path("copy", name).write_bytes(data)
+    *command, script = lftp(url)
+    ended = subprocess.run([*command, start + script], check=False, timeout=LIMIT_S)
+    return bool(ended.returncode), contents(Path("copy"))
+
+
+@pytest.mark.parametrize("start", ["", "set cmd:fail-exit yes; set xfer:use-temp-file yes; "])
+def test_lftp_does_at_a_gateway_what_it_does_at_nginx(fabric: Fabric, start: str) -> None:
+    """The folder is missing, or one file fails. With the manual's settings it keeps its files."""
+    number = publish(fabric, newer := OLD | {"a.csv": b"newer"})
+
+    def at_both(version: int, failing: str) -> tuple[bool, dict[str, bytes]]:
+        found = []
+        fault = f'if ($request ~ "^({failing}) .*a.csv") {{ return 410; }}'
+        for passed in [f"location /d/ {{ proxy_pass {fabric.url(0)}; }}", ""]:
+            with nginx(f"{fault} {passed}") as address:
+                found.append(outcome(f"http://{address}/d/obs/{version}/", start))
+        assert found[0] == found[1]
+        return found[0]
+
+    assert at_both(9, "GET") == ((True, OLD) if start else (False, {}))
+    (folder := Path(f"site/d/obs/{number}")).mkdir(parents=True)
+    names = urllib3.request("GET", f"{fabric.url(0)}/d/obs/{number}/", timeout=LIMIT_S).data
+    for name, data in (newer | {"index.html": names}).items():
+        (folder / name).write_bytes(data)
+    assert at_both(number, "HEAD|GET") == (False, OLD)
+    assert at_both(number, "GET") == (True, OLD if start else {"b.csv": OLD["b.csv"]})

@@ -30,5 +30,12 @@ A redirect of `/` does not help either, since it follows that too.
 
 Both have expected failures in `test_broken_crawls.py`, each against a gateway and against plain nginx with no gateway.
 
-- If a listed file then fails, lftp keeps its old copy and succeeds, or removes that copy and fails. Files that have not changed stay.
-- If `open URL` fails and `/` is another site's, it mirrors that site. `set cmd:fail-exit yes` stops it.
+`test_lftp_does_at_a_gateway_what_it_does_at_nginx` gives it the same answers from both, and compares its exit and its files. They are equal in all six cases.
+
+| What fails | lftp | With `set cmd:fail-exit yes; set xfer:use-temp-file yes` |
+|---|---|---|
+| `open URL`, where `/` is another site's | Mirrors that site, which empties the copy, and succeeds | Fails, and keeps all |
+| A listed file's `HEAD` | Keeps its old copy, and succeeds | The same |
+| Only its `GET` | Removes its old copy, and fails | Fails, and keeps it |
+
+**A wrong guess.** We took nginx's own list for the same answer. It states sizes and dates in a form that lftp reads, so lftp sends no `HEAD`, and each failure falls in the third row. Such a list here would trade a stale file for a removed one, so ours stays.
