@@ -11,6 +11,6 @@ Going back to the short reach was no cure: with two such folders, the `declare-l
 
 **What is left.** A folder that lost only its last segment is doubted and not blank, and answers for its roles, so a copy that goes further still stays out. So does one behind a start that dies between recording its blank slots and listing that.
 
-**The price.** A clone that stays damaged no longer keeps its original out, as an empty one never did. That needs clones of most peers, which the manual forbids, while the loss that this mends needs only a power cut and two bad volumes. It is a known issue.
+**The price.** A clone that stayed damaged no longer kept its original out, as an empty one never had. That needs clones of most peers, which the manual forbids, while the loss that this mends needs only a power cut and two bad volumes. [A later rule](blank-clones-let-their-originals-in.md) holds in both cases.
 
 **Test.** `an_intact_copy_is_not_taken_for_a_fork_after_a_damaged_start`, on 199 seeds. `a_clone_that_reads_as_damaged_once_still_keeps_its_original_out` has the third mistake.

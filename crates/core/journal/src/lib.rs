@@ -141,6 +141,7 @@ pub struct Journal {
     end: JournalEnd,
     /// The last two batches that the start found, unless it found damage.
     found: Option<[JournalEnd; 2]>,
+    end_past_damage: Option<u64>,
     /// Where the unfinished checkpoint began.
     begun: Option<Start>,
     last: Lsn,
@@ -186,6 +187,7 @@ impl Journal {
             highest: 0,
             end: JournalEnd::default(),
             found: None,
+            end_past_damage: None,
             begun: None,
             last: Lsn(0),
             unbroken_to: Lsn(0),

@@ -36,6 +36,11 @@ impl Journal {
         self.is_torn
     }
 
+    /// The last batch that the start found, if damage kept replay from getting that far.
+    pub fn end_past_damage(&self) -> Option<u64> {
+        self.end_past_damage
+    }
+
     pub(super) fn on_listed(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
         match result {
             Ok(DiskReply::Files(listing)) => {
@@ -116,6 +121,7 @@ impl Journal {
         let is_spare = |file: &u64| !damaged && self.files.is_later(*file);
         self.torn_files = torn_files.into_iter().filter(is_spare).collect();
         (self.end, self.found) = (ends[1], (!damaged).then_some(ends));
+        self.end_past_damage = (damaged && highest > last).then_some(highest);
         self.backoff.succeed();
         if damaged {
             cx.mark("journal-damaged");

@@ -189,6 +189,11 @@ impl LocalStore {
         self.roles_opened == Some(TrustLevel::Blank)
     }
 
+    /// The journal's last batch, if the start has found any beyond the damage.
+    pub fn end_past_damage(&self) -> Option<u64> {
+        self.replicas.journal.end_past_damage()
+    }
+
     /// Whether a later start would know that too, even if it met no damage.
     pub fn has_recorded_damage(&self) -> bool {
         self.was_found_damaged()

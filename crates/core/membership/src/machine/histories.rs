@@ -75,17 +75,19 @@ impl Membership {
         }
         if let Some((roles, found)) = roles.zip(chunks) {
             let lineage = &mut self.view_log.lineage;
-            lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found) });
+            lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found), is_damaged });
             lineage.word = lineage.reach.filter(|_| !is_damaged);
             self.list_reach(cx);
         }
     }
 
     /// Takes word that the damaged folder's slots are blank for good. Until then, a later start might
-    /// read it whole and go on from it.
-    pub fn on_damage_recorded(&mut self, cx: &mut Cx) {
-        if self.view_log.lineage.word.is_none() {
-            self.view_log.lineage.word = Some(Reach::DAMAGED);
+    /// read it whole and go on from it. `roles` is the journal's last batch, if that outlived the damage.
+    pub fn on_damage_recorded(&mut self, cx: &mut Cx, roles: Option<u64>) {
+        let lineage = &mut self.view_log.lineage;
+        if lineage.word.is_none() {
+            let known = roles.zip(lineage.reach).map(|(roles, reach)| Reach { roles, ..reach });
+            lineage.word = Some(known.unwrap_or(Reach::UNKNOWN));
             self.on_slots_taken_up();
             self.list_reach(cx);
         }
@@ -374,7 +376,8 @@ impl Judge<'_> {
             return Some(Objection::Differs(Difference::Fork));
         }
         let reach = self.view_log.lineage.reach;
-        match presence.member(offered).map(|it| it.may_lack_data_of(own, has_used, reach)) {
+        let peer = offered.find(&presence.identity.name);
+        match peer.map(|it| offered.may_lack_data_of(it, own, has_used, reach)) {
             Some(None) => return Some(Objection::Unread),
             Some(Some(true)) => return Some(Objection::Differs(Difference::Outran)),
             _ => {}

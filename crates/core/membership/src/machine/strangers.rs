@@ -33,7 +33,7 @@ pub(super) enum Difference {
     Fork,
     /// Its view has started cold on another folder of this peer, and too few others have that view.
     Supplanted,
-    /// The same, and this folder has data which that one never had.
+    /// The same, and this folder may have data which that one never had.
     Outran,
     /// A restore that stored no history may lie between them. An upgrade has made that `is_final`.
     Unnamed {
@@ -146,8 +146,8 @@ impl Membership {
                  old copy or that one is of a fork, and too few peers have started to tell"
             ),
             Difference::Outran => format!(
-                "the peer at {address} is of a fork: it has gone on with a clone or an old copy of \
-                 this folder, which lacked the last writes that this one has"
+                "the peer at {address} is of a fork: it has gone on with another folder of this \
+                 peer, which may have lacked the last writes that this one has"
             ),
             Difference::Unnamed { .. } => format!(
                 "a restore by an earlier release may lie between this folder and the peer at {address}"

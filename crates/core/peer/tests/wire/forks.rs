@@ -238,8 +238,7 @@ fn a_clone_that_reads_as_damaged_once_still_keeps_its_original_out() {
 }
 
 #[test]
-#[should_panic(expected = "it has joined")]
-fn known_issue_a_clone_that_stays_damaged_lets_its_original_in() {
+fn a_clone_that_stays_damaged_keeps_its_original_out() {
     assert_a_damaged_clone_keeps_its_original_out(false);
 }
 
@@ -354,5 +353,107 @@ fn true_folders_join_after_a_power_cut_and_a_start_on_empty_ones() {
         for bytes in chunks() {
             assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&bytes))), Ok(Done::Chunk(bytes)));
         }
+    }
+}
+
+/// What a folder may have suffered, so that all its slots begin blank.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Harm {
+    Rot,
+    NoRoleJournal,
+    Wipe,
+}
+
+const HARMS: [Harm; 3] = [Harm::Rot, Harm::NoRoleJournal, Harm::Wipe];
+
+fn harm(disk: &mut Disk, harm: Harm) {
+    let files = disk.files().filter(|it| it.0.starts_with("roles-"));
+    let journal = files.max_by_key(|it| it.1.len()).unwrap().0.clone();
+    match harm {
+        Harm::Rot => disk.flip(&journal, 45),
+        Harm::NoRoleJournal => {
+            disk.remove_all("roles-");
+            // All that is left says where a checkpoint began.
+            disk.insert("roles-00000001.after-0", &[]);
+        }
+        Harm::Wipe => *disk = Disk::new(0),
+    }
+}
+
+fn declare_lost(fabric: &mut Fabric, nodes: std::ops::Range<usize>) {
+    fabric.start(CLIENT);
+    for node in nodes {
+        run(fabric, Operation::Order(Order::DeclareLost(format!("p{node}").into()))).unwrap();
+    }
+    fabric.wait(40);
+}
+
+fn put_back(fabric: &mut Fabric, disks: &[Disk], nodes: std::ops::Range<usize>) {
+    for node in nodes {
+        fabric.disks[node] = disks[node].clone();
+        fabric.start(node);
+    }
+    fabric.wait(60);
+}
+
+#[test]
+fn originals_stay_out_and_whole_once_an_order_has_let_their_harmed_clones_go_on() {
+    for (how, harmed) in HARMS.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let case = format!("{how:?}, {harmed}");
+        let (mut fabric, mut originals) = cloned_before(append_to_all);
+        (0..harmed).for_each(|node| harm(&mut fabric.disks[node], how));
+        cut_power(&mut fabric);
+        declare_lost(&mut fabric, 0..harmed);
+        append_to_all(&mut fabric);
+        put_back(&mut fabric, &originals, 0..harmed);
+        for node in 0..harmed {
+            assert!(!fabric.peers[node].as_ref().unwrap().is_listed(), "it has joined: {case}");
+            assert!(names_fork(&fabric, node) && names_fork(&fabric, 3), "{case}");
+        }
+
+        fabric.peers.fill_with(|| None);
+        fabric.wait(1);
+        originals[..harmed].clone_from_slice(&fabric.disks[..harmed]);
+        fabric.disks = originals;
+        cut_power(&mut fabric);
+        fabric.start(CLIENT);
+        assert!(LISTS.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{case}");
+    }
+}
+
+/// Nothing tells these from true folders, whose last writes had reached no other holder.
+#[test]
+fn originals_bring_all_they_have_to_slots_that_have_waited_beside_blank_clones() {
+    for (how, harmed) in [(Harm::Wipe, 1), (Harm::NoRoleJournal, 1), (Harm::Rot, 2)] {
+        let (mut fabric, originals) = cloned_before(append_to_all);
+        (0..harmed).for_each(|node| harm(&mut fabric.disks[node], how));
+        cut_power(&mut fabric);
+        fabric.start(CLIENT);
+        let view = fabric.peers[3].as_ref().unwrap().view().unwrap().clone();
+        let holders = |list| view.slot(RoleId::new("list", list).unwrap().slot(view.slot_count()));
+        let is_held = |&list: &u32| holders(list).holders.iter().any(|it| (it.0 as usize) < harmed);
+        let lists = Vec::from_iter(LISTS.filter(is_held));
+        assert_eq!(append(&mut fabric, lists[0]), None, "{how:?}");
+        put_back(&mut fabric, &originals, 0..harmed);
+        declare_lost(&mut fabric, 0..harmed);
+        assert!(lists.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{how:?}");
+    }
+}
+
+#[test]
+fn true_folders_join_after_a_power_cut_and_a_start_on_damaged_ones() {
+    for (how, harmed) in HARMS[..2].iter().flat_map(|&it| [(it, 1), (it, 2)]) {
+        let case = format!("{how:?}, {harmed}");
+        let (mut fabric, originals) = cloned_before(append_to_all);
+        // Two that are old copies as well fall short of the true ones.
+        let old = if harmed == 2 { harmed } else { 0 };
+        fabric.disks[old..].clone_from_slice(&originals[old..]);
+        (0..harmed).for_each(|node| harm(&mut fabric.disks[node], how));
+        cut_power(&mut fabric);
+        assert!(fabric.warnings.iter().any(|it| it.contains("lost records")), "{case}");
+        put_back(&mut fabric, &originals, 0..harmed);
+        assert!(!FOUNDERS.into_iter().any(|it| names_fork(&fabric, it)), "{case}");
+        declare_lost(&mut fabric, 0..harmed);
+        assert!(LISTS.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{case}");
     }
 }

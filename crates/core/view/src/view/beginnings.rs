@@ -122,6 +122,10 @@ impl View {
         self.strand() != earlier.strand()
     }
 
+    pub(super) fn has_started_cold_right_after(&self, earlier: &View) -> bool {
+        self.body.beginnings.cold_starts.iter().any(|it| it.0.0 == earlier.version().0 + 1)
+    }
+
     /// Whether most members of `earlier` still have the processes that it lists.
     pub fn keeps_most_of(&self, earlier: &View) -> bool {
         let is_kept = |&(peer, member): &(_, &Member)| {

@@ -2,6 +2,9 @@
 //!
 //! That folder may be a clone, whose original wrote on and then crashed. An old copy is a part of what
 //! was found, and such an original goes further. No view lies between the two, so nothing else tells.
+//!
+//! A blank or damaged folder takes no slot on by itself, and may only have stood in for the true one. So
+//! the folder that it followed stays out only where the slots have no need of it, or have gone on.
 
 use super::View;
 use super::draft::{Applied, Draft, require};
@@ -20,11 +23,18 @@ pub struct Reach {
     pub roles: u64,
     /// Its last segment of chunks, and the size of that.
     pub chunks: (u32, u64),
+    /// Whether the journal has lost records, so that all its slots begin blank.
+    pub is_damaged: bool,
 }
 
 impl Reach {
-    /// That of a damaged folder. Its slots begin blank, so none goes on from it, and it shuts no other out.
-    pub const DAMAGED: Reach = Reach { roles: u64::MAX, chunks: (u32::MAX, u64::MAX) };
+    /// That of a folder whose damage hides where it ended.
+    pub const UNKNOWN: Reach =
+        Reach { roles: u64::MAX, chunks: (u32::MAX, u64::MAX), is_damaged: true };
+
+    fn passes(self, other: Reach) -> bool {
+        self.roles > other.roles || self.chunks > other.chunks
+    }
 }
 
 /// A doubted start that followed `process` across a cold start.
@@ -43,27 +53,67 @@ impl Member {
         self.successions.last().is_some_and(|it| it.found.is_none())
     }
 
-    /// Whether a folder of this peer may have data that the one which took its place never had. It has
-    /// the view `own`, and `has_used` says which processes ran on it. `None` if that takes its `reach`.
+    fn successions_since(&self, view: &View) -> &[Succession] {
+        &self.successions[self.successions.partition_point(|it| it.version <= view.version())..]
+    }
+
+    /// Whether it runs, and no start since `view` is known to have lacked data.
+    fn is_whole_since(&self, view: &View) -> bool {
+        let is_whole = |it: &Succession| it.found.is_some_and(|(_, reach)| !reach.is_damaged);
+        self.is_up()
+            && self.wiped <= view.version()
+            && self.successions_since(view).iter().all(is_whole)
+    }
+}
+
+impl View {
+    /// Whether a folder of `peer` may have data that this view's history has gone on without. It has the
+    /// view `own`, and `has_used` says which processes ran on it. `None` if that takes its `reach`.
     pub fn may_lack_data_of(
         &self,
+        peer: PeerId,
         own: &View,
         has_used: impl Fn(Incarnation) -> bool,
         reach: Option<Reach>,
     ) -> Option<bool> {
-        let mut later = self.successions.iter().filter(|it| own.version() < it.version);
-        if self.incarnation.is_some_and(&has_used) {
-            return Some(false);
-        }
-        let is_before_all = later.clone().count() == KEPT;
-        match later.rfind(|it| has_used(it.process)).map(|it| it.found) {
-            Some(Some((successor, found))) if !has_used(successor) => {
-                reach.map(|it| it.roles > found.roles || it.chunks > found.chunks)
-            }
-            Some(_) => Some(false),
+        let is_replaced = |it: &&Member| !it.incarnation.is_some_and(&has_used);
+        let Some(member) = self.member(peer).filter(is_replaced) else { return Some(false) };
+        let later = member.successions_since(own);
+        let found = match later.iter().rfind(|it| has_used(it.process)).map(|it| it.found) {
+            Some(Some((successor, _))) if has_used(successor) => return Some(false),
+            Some(found) => found.map_or(Reach::UNKNOWN, |it| it.1),
             // Its own may have been forgotten.
-            None => Some(is_before_all),
+            None if later.len() == KEPT => return Some(true),
+            None if member.wiped > own.version() => Reach::UNKNOWN,
+            None => return Some(false),
+        };
+        if found.is_damaged {
+            let slots = || own.slots_of(peer).map(|slot| self.slot(slot));
+            let is_whole = |it| self.member(it).is_some_and(|it| it.is_whole_since(own));
+            if !self.may_be_clones_of(own) {
+                return Some(false);
+            }
+            // Beside doubted holders, only an order takes a slot on from a blank one.
+            if slots().any(|it| it.floor > own.version()) {
+                return Some(true);
+            }
+            // Otherwise the slots wait, and may need what two such folders acknowledged together.
+            if found == Reach::UNKNOWN
+                || !slots().flat_map(|it| it.holders).all(|it| it == peer || is_whole(it))
+            {
+                return Some(false);
+            }
         }
+        reach.map(|it| it.passes(found))
+    }
+
+    /// Whether a cold start came right after `earlier`, and most members have since been in doubt.
+    fn may_be_clones_of(&self, earlier: &View) -> bool {
+        let was_in_doubt = |(_, it): &(_, &Member)| {
+            it.wiped > earlier.version() || !it.successions_since(earlier).is_empty()
+        };
+        self.has_started_cold_right_after(earlier)
+            && self.members().filter(was_in_doubt).count() * 2 > earlier.roster_len()
     }
 }
 
