@@ -3,6 +3,7 @@
 use super::Flow;
 use super::flights::SLOWEST_BYTE;
 use crate::destination::{Destination, FAR};
+use selvedge_types::spans::MEMORY;
 use selvedge_types::spans::RECENT;
 use selvedge_types::{Duration, Time};
 
@@ -28,9 +29,16 @@ impl Flow {
         self.accounts(to).any(|it| it.window.is_congested(now))
     }
 
+    /// Whether parts that did arrive have lately queued on the line to `to`. A window says less, since a
+    /// peer's silence shrinks it too.
+    pub(super) fn has_shown_queue(&self, now: Time, to: Destination) -> bool {
+        self.last_queued[to.line()].is_some_and(|at| now - at < MEMORY)
+    }
+
     /// When a part last arrived anywhere, if the way to `to` is full.
     pub fn moved_while_full(&self, now: Time, to: Destination) -> Option<Time> {
-        (to.line() == FAR && self.is_congested(now, to)).then_some(self.line_moved)
+        (to.line() == FAR && self.has_shown_queue(now, to) && self.is_congested(now, to))
+            .then_some(self.line_moved)
     }
 
     /// Whether half of the window of `to`, or of its line, is in use. Overdue parts count for the

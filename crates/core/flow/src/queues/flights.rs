@@ -6,7 +6,7 @@ use crate::destination::{Destination, FAR};
 use crate::window::{Class, Sample, Window};
 use alloc::vec::Vec;
 use selvedge_types::net::{LONGEST_STALL, WIDE_AREA};
-use selvedge_types::spans::STALLED;
+use selvedge_types::spans::{QUEUE, STALLED};
 use selvedge_types::{Duration, PeerId, Time};
 
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
@@ -146,8 +146,12 @@ impl Flow {
             Arrival::AmongSmall(_) => true,
         };
         let sharers = if to.line() == FAR { self.sharers } else { 1 };
-        let (mut taken, path) = ((now - sent).saturating_sub(held), self.path(to));
-        let base = path.baseline.update(now, sent, taken);
+        let mut taken = (now - sent).saturating_sub(held);
+        let base = self.path(to).baseline.update(now, sent, taken);
+        if taken > base + flight.excused + QUEUE {
+            self.last_queued[to.line()] = Some(now);
+        }
+        let path = self.path(to);
         if !is_telling {
             return;
         } else if matches!(arrival, Arrival::AmongSmall(_)) && !is_sure {

@@ -124,6 +124,8 @@ pub struct Flow {
     /// When a part last arrived, and when the latest that has arrived was sent.
     line_moved: Time,
     latest_arrived: Time,
+    /// When one last arrived that had queued, for each line.
+    last_queued: [Option<Time>; 2],
     /// When each line's window next lets an idle destination past.
     next_pass: [Time; 2],
     paths: Table<Destination, Path>,
@@ -152,6 +154,7 @@ impl Flow {
             delivered: [0; 2],
             line_moved,
             latest_arrived: Time(0),
+            last_queued: [None; 2],
             next_pass: [Time(0); 2],
             paths,
             queued,

@@ -196,13 +196,13 @@ impl Flow {
 
     /// When the queue that a transfer to `to` waits in last moved.
     pub fn moved(&self, now: Time, to: Destination, stage: Stage) -> Time {
-        let full = self
-            .paths
-            .get(&to)
-            .filter(|path| !path.account.has_room(now, stage, self.backlog.is_overloaded(now)));
-        // Until a later part has passed its own, they may only be behind others' on the line.
-        full.filter(|path| path.sent < self.latest_arrived)
-            .map_or(self.line_moved, |path| path.arrived)
+        let waits_for_itself = |path: &&Path| {
+            let is_full = !path.account.has_room(now, stage, self.backlog.is_overloaded(now));
+            // Until a later part has passed its own, they may only be behind others' on the line.
+            is_full && path.sent < self.latest_arrived
+                || path.account.window.is_congested(now) && !self.has_shown_queue(now, to)
+        };
+        self.paths.get(&to).filter(waits_for_itself).map_or(self.line_moved, |path| path.arrived)
     }
 }
 

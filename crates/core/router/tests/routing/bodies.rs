@@ -645,3 +645,57 @@ fn a_write_outlasts_links_that_a_full_line_starves_but_not_for_ever() {
     assert!(matches!(write_past_starved_links(40), (40.., true)));
     assert!(matches!(write_past_starved_links(1000), (..=75, false)));
 }
+
+/// Two holders of one slot fall silent, while writes of `size` to it and to other slots go on at once.
+/// Gives the longest time that one took to end. With `is_thin`, the line is full and a view marks the two down.
+fn write_into_a_cut(size: usize, is_thin: bool) -> Duration {
+    let mut caller = Caller::warm(5, 5, 64);
+    let (view, cut) = (caller.view.clone(), [PeerId(3), PeerId(4)]);
+    let body = |number: u32, size| Bytes::from(number.to_le_bytes().repeat(size / 4));
+    let is_cut_off =
+        |body: &Bytes| cut.iter().all(|it| view.slot(Hash::of(body).slot(64)).holders.contains(it));
+    let mut doomed = (0..).map(|it| body(it, size)).filter(is_cut_off);
+    let mut others = (0..).map(|it| body(it, 12 << 10)).filter(|it| !is_cut_off(it));
+    let (mut began, mut longest) = (BTreeMap::new(), Duration::ZERO);
+    for step in 0..400 {
+        let extra = (step % 10 == 0 && step < 40).then(|| doomed.next().unwrap());
+        let op = OpId(step + 1000);
+        if let Some(bytes) = extra {
+            began.insert(op, caller.now);
+            caller.act(|router, cx| router.submit(cx, op, Operation::Put { bytes, fence: None }));
+        }
+        caller.submit(Operation::Put { bytes: others.next().unwrap(), fence: None });
+        if is_thin && step == 10 {
+            cut.into_iter().for_each(|peer| caller.mark_down(peer));
+        }
+        let sent = caller.drain();
+        caller.wait(if is_thin { 500 } else { 90 });
+        for sent in sent.iter().filter(|it| !cut.contains(&it.to)) {
+            if let Portion::Write(part) = sent.request.portion {
+                caller.answer(sent, Response::Received { offset: part.offset });
+                if part.offset + (sent.body.len() as u32) < part.total {
+                    continue;
+                }
+            }
+            caller.answer(sent, Response::Stored);
+        }
+        while let Some((op, _)) = caller.router.poll() {
+            longest = longest.max(began.remove(&op).map_or(Duration::ZERO, |at| caller.now - at));
+        }
+    }
+    began.values().map(|&at| caller.now - at).fold(longest, Duration::max)
+}
+
+#[test]
+fn the_silence_of_holders_alone_gives_a_write_no_more_time() {
+    for size in [60, 12 << 10, 100 << 10] {
+        let took = write_into_a_cut(size, false);
+        assert!(took < Duration::from_millis(10_500), "{size} bytes took {took:?}");
+    }
+}
+
+#[test]
+fn a_full_line_gives_a_write_no_more_time_for_holders_that_are_down() {
+    let took = write_into_a_cut(60, true);
+    assert!(took < Duration::from_millis(15_500), "it took {took:?}");
+}

@@ -172,7 +172,10 @@ impl Run<'_, '_> {
     fn crowded_out(&self, peer: PeerId) -> Option<Time> {
         let contact = self.contacts.of(peer).filter(|it| it.heard == Heard::Nothing)?;
         let is_patient = self.cx.now < contact.silent_since + SILENCE_ON_FULL_LINE;
-        (self.stores && is_patient && self.contacts.attempts < LAST_ATTEMPT)
+        (self.stores
+            && is_patient
+            && self.view.is_up(peer)
+            && self.contacts.attempts < LAST_ATTEMPT)
             .then(|| self.flows.up.moved_while_full(self.cx.now, self.destination(peer)))?
     }
 
