@@ -469,7 +469,7 @@ impl PeerState {
         };
         status.not_ready_because = (membership.wait_as_stray())
             .map(|why| format!("the peer is not admitted, because {why}"))
-            .or_else(|| status.halted.as_ref().map(|_| crate::peer::HALTED.into()))
+            .or_else(|| status.halted.as_ref().map(|_| selvedge_types::request::HALTED.into()))
             .or_else(|| why_not_ready(data_plane, &status));
         status.ready = status.not_ready_because.is_none();
         waiting.sort_unstable();

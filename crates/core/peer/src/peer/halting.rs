@@ -10,11 +10,8 @@ use selvedge_holder::caller::Caller;
 use selvedge_types::directive::{Directive, Halted, Lacks, TakingOver};
 use selvedge_types::net::{Access, Envelope, Protocol, WireError};
 use selvedge_types::operation::{Failure, Outcome};
-use selvedge_types::request::{Refusal, Request, RequestKind};
+use selvedge_types::request::{HALTED, Refusal, Request, RequestKind};
 use selvedge_types::{Cx, Duration, OpId, Time, ViewVersion};
-
-/// Why a halted peer does nothing.
-pub(crate) const HALTED: &str = "the peer is halted for a backup, until `selvedge backup --resume`";
 
 pub(crate) struct Halt {
     id: u64,
@@ -177,7 +174,7 @@ impl PeerState {
                     arrival.access != Access::Peer
                 }
                 Request { op, .. } => {
-                    Caller::new(arrival.from, op).refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+                    Caller::new(arrival.from, op).refuse(cx, ViewVersion(0), Refusal::Halted);
                     false
                 }
             },

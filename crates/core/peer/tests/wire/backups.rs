@@ -106,3 +106,12 @@ fn halted_holders_that_are_still_refilling_say_so() {
     };
     assert_eq!([short_without(usize::MAX), short_without(only)], [0, 1]);
 }
+
+#[test]
+fn a_client_is_told_of_the_halt() {
+    let (mut fabric, _) = settled();
+    FOUNDERS.for_each(|node| _ = halt(&mut fabric, node, 5).unwrap());
+    let put = Operation::Put { bytes: "late".into(), fence: None };
+    let failure = run(&mut fabric, put).unwrap_err().to_string();
+    assert!(failure.contains("halted for a backup"), "{failure}");
+}

@@ -47,6 +47,8 @@ impl Op {
                 "the chunk stopped moving on its way"
             } else if self.reservations.waits {
                 "nothing is moving on the line to its holders"
+            } else if matches!(self.task, Task::Call(_)) {
+                "the call has not ended: its method is still running, or its owner or holders are silent"
             } else {
                 "too few of the peers that it needs answered in time"
             };

@@ -144,6 +144,15 @@ fn known_issue_a_slow_clock_fails_a_callers_first_call_if_that_meets_a_failover(
 }
 
 #[test]
+fn a_call_that_does_not_end_may_only_be_slow_and_says_so() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(call());
+    caller.wait(10_000);
+    let Some(Err(Failure::Unknown(cause))) = caller.outcome() else { panic!("it has an outcome") };
+    assert!(cause.contains("still running") && cause.contains("no answer from p"), "{cause}");
+}
+
+#[test]
 fn a_call_without_a_quorum_or_a_kind_is_certainly_not_done() {
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(Operation::Query(invocation("other")));
