@@ -17,6 +17,6 @@ A holder that charges says so, and into how many shares the cost was cut. The wr
 
 **The price.** A named token's write waits until the third holder has received the chunk or is overdue, so a slow line among its holders paces it. It takes one more small answer from each. A holder that charges after it was given up is counted twice, until the dataset is next walked.
 
-**What is left.** A writer that dies between the quorum and the last share has no acknowledgement, but a repeat finds those chunks stored, and pays nothing. The same holds if all four answers of two holders are lost.
+**What was left.** A writer that died between the quorum and the last share had no acknowledgement, but [a repeat paid nothing](a-repeat-paid-nothing.md).
 
 **Tests.** `a_chunk_counts_once_though_a_holder_that_is_marked_up_misses_it`, and `a_quota_counts_all_of_a_chunk_that_a_holder_misses_before_it_is_marked_down` on live peers.

@@ -7,6 +7,7 @@
 //! | `leases` | What a peer knows of the tokens that it has been shown |
 //! | `accounts` | What counts against a quota, and until when |
 //! | `meter` | The credit that a peer has drawn on quotas |
+//! | `bills` | The chunks of whose cost a holder has charged only its share |
 //!
 //! No view lists a token, so one that nobody uses costs nothing but its record.
 #![no_std]
@@ -14,12 +15,14 @@
 extern crate alloc;
 
 mod accounts;
+mod bills;
 mod directory;
 mod leases;
 mod meter;
 mod needs;
 
 pub use accounts::{Account, Costs, Usage};
+pub use bills::Bills;
 pub use directory::{DIRECTORIES, Directory, Listed};
 pub use leases::{Leases, Standing};
 pub use meter::Meter;

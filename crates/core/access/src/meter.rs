@@ -4,9 +4,9 @@
 //! When an answer is lost, credit is taken to be spent and a debt to be unpaid, so no error is in the
 //! token's favour.
 
-use crate::Directory;
 use crate::accounts::{Account, Costs, Usage};
 use crate::directory::{Draw, Drawn};
+use crate::{Bills, Directory};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_role::{Call, CallError};
 use selvedge_types::operation::{Operation, Outcome};
@@ -44,6 +44,8 @@ struct Purse<T> {
 
 /// A peer's credit, and the requests `T` that wait for more.
 pub struct Meter<T> {
+    /// The chunks for which it has lately charged.
+    pub bills: Bills,
     purses: BTreeMap<TokenId, Purse<T>>,
     waiting_bytes: usize,
     /// No purse is due before this.
@@ -52,7 +54,12 @@ pub struct Meter<T> {
 
 impl<T> Default for Meter<T> {
     fn default() -> Self {
-        Meter { purses: BTreeMap::new(), waiting_bytes: 0, due: Time::NEVER }
+        Meter {
+            bills: Bills::default(),
+            purses: BTreeMap::new(),
+            waiting_bytes: 0,
+            due: Time::NEVER,
+        }
     }
 }
 
@@ -65,6 +72,9 @@ impl<T> Purse<T> {
     /// shortage all that is not wanted.
     fn draw(&mut self, cx: &Cx, view: &View) -> Draw {
         let is_idle = self.waiting.is_empty();
+        // Credit ahead is a part of each peer's room. It would only lie idle after a lone request.
+        let is_busy = self.wanted.keys().any(|it| self.credit.contains_key(it));
+        let peers = if is_busy { view.up_count() as u64 } else { u64::MAX };
         let is_spare = |it: &Account| is_idle || self.is_short && !self.wanted.contains_key(it);
         let settled = self.credit.extract_if(.., |it, credit| is_spare(it) || *credit < 0);
         let owed = settled.filter(|it| it.1 != 0).map(|(it, credit)| (it, -credit)).collect();
@@ -73,12 +83,7 @@ impl<T> Purse<T> {
         let wanted: Costs = wanted.filter(|it| it.1 > 0).collect();
         // So that the view is asked about these too.
         wanted.iter().for_each(|it| self.usage.add(it.0, 1));
-        Draw {
-            owed,
-            wanted,
-            relief: self.usage.relief(view, cx.wall_ms),
-            peers: view.up_count() as u64,
-        }
+        Draw { owed, wanted, relief: self.usage.relief(view, cx.wall_ms), peers }
     }
 }
 
@@ -189,8 +194,8 @@ impl<T> Meter<T> {
         waited.into_iter().map(|it| it.request).collect()
     }
 
-    /// When [`poll`](Self::poll) may have something.
+    /// When [`poll`](Self::poll) or its bills may have something.
     pub fn deadline(&self) -> Time {
-        self.due
+        self.due.min(self.bills.deadline())
     }
 }

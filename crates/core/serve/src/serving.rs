@@ -170,6 +170,10 @@ impl Serving {
         caller: Caller,
         Put { hash, pin, fence, body, unpaid }: Put,
     ) -> Result<(), Refusal> {
+        if let Some((0, _)) = unpaid {
+            store.meter.bills.on_paid(cx.now, (hash, pin));
+            return Ok(());
+        }
         let slot = slot_of(store, &hash);
         may_ack(cx, store, slot, fence.as_ref())?;
         match &body {
@@ -199,8 +203,9 @@ impl Serving {
             None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
             Some(_) => {}
         }
-        let mut shares = None;
-        if let Some(payer) = store.payer(caller) {
+        let (payer, bills) = (store.payer(caller), &store.meter.bills);
+        let mut shares = payer.filter(|_| fence.is_none()).and_then(|_| bills.shares((hash, pin)));
+        if let Some(payer) = payer.filter(|_| shares.is_none_or(|it| it > 1 && unpaid.is_some())) {
             let (costs, of) = store.cost_of_put(cx, &hash, pin, body.as_ref(), unpaid);
             shares = (!costs.is_empty()).then_some(if unpaid.is_some() { 1 } else { of });
             let kind =
@@ -212,10 +217,14 @@ impl Serving {
                 .pay(cx, (caller, payer), costs, || (kind, body.clone().unwrap_or_default()))
             {
                 return Ok(());
+            } else if let Some(shares) = shares {
+                store.meter.bills.on_charged(cx.now, (hash, pin), payer, shares);
             }
         }
         // The writer waits to hear this from every holder, but for the disks of only a quorum.
-        shares.into_iter().for_each(|it| caller.answer(cx, ViewVersion(0), Response::Charged(it)));
+        if let Some(shares @ 2..) = shares {
+            caller.answer(cx, ViewVersion(0), Response::Charged(shares));
+        }
         fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
         let ticket =
             self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None, shares })?;

@@ -10,12 +10,14 @@ use selvedge_types::net::{Access, Frame, Protocol};
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::{CallId, Refusal, Request, RequestKind};
 use selvedge_types::token::{Principal, TokenId};
-use selvedge_types::{Bytes, Cx, Duration, Event, OpId, Table, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Event, Hash, OpId, PinId, Table, Time, ViewVersion};
 
-/// What a directory has been asked.
+/// What a peer has asked about a token.
 pub(super) enum Errand {
     LookUp(TokenId),
     Draw(TokenId),
+    /// A write whose writer has left shares unpaid.
+    Repeat((Hash, PinId)),
 }
 
 /// What waits for the directories.
@@ -115,7 +117,9 @@ impl PeerState {
         let questions =
             core::iter::from_fn(|| leases.poll()).map(|(id, it)| (Errand::LookUp(id), it));
         let draws = meter.poll(cx, view).into_iter().map(|(id, it)| (Errand::Draw(id), it));
-        let errands = Vec::from_iter(questions.chain(draws));
+        let repeats = core::iter::from_fn(|| meter.bills.poll(cx.now));
+        let repeats = repeats.map(|(chunk, it)| (Errand::Repeat(chunk), it));
+        let errands = Vec::from_iter(questions.chain(draws).chain(repeats));
         let is_busy = !errands.is_empty();
         for (errand, operation) in errands {
             self.vetting.errands.insert(data_plane.upcalls().submit(operation), errand);
@@ -123,7 +127,7 @@ impl PeerState {
         is_busy
     }
 
-    /// Takes a directory's answer.
+    /// Takes the answer.
     pub(super) fn on_errand(&mut self, cx: &mut Cx, errand: Errand, outcome: Outcome) {
         let data_plane = self.data_plane.as_mut().expect("it has begun the errand");
         match errand {
@@ -138,6 +142,14 @@ impl PeerState {
                     |it: &Arrival| [Access::Named(id), Access::Peer].contains(&it.access);
                 let arrivals = self.vetting.frames.take_if(may_be_its);
                 self.on_arrivals(cx, arrivals);
+            }
+            Errand::Repeat(chunk) if matches!(outcome, Ok(Done::Stored(_))) => {
+                data_plane.tokens().1.bills.on_paid(cx.now, chunk)
+            }
+            Errand::Repeat(chunk) => {
+                let keeps = !matches!(outcome, Err(Failure::Gone(_)))
+                    && data_plane.store.can_read(&chunk.0);
+                data_plane.tokens().1.bills.on_failure(cx.now, chunk, keeps);
             }
             Errand::Draw(id) => {
                 let store = &mut data_plane.store;

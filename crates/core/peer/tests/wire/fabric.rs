@@ -51,6 +51,8 @@ pub struct Fabric {
     pub stalled: Option<(usize, Area)>,
     /// The operations that wait on every machine.
     pub waits: fn(&DiskRequest) -> bool,
+    /// The frames that never arrive.
+    pub loses: Box<dyn Fn(&Packet) -> bool>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     /// The peer that each machine runs.
@@ -158,6 +160,7 @@ impl Fabric {
             unreadable_at: None,
             stalled: None,
             waits: |_| false,
+            loses: Box::new(|_| false),
             deadlines: [Time::NEVER; PEERS + 1],
             frozen_for: [Duration::ZERO; PEERS + 1],
             requests: VecDeque::new(),
@@ -373,7 +376,9 @@ impl Fabric {
                 };
                 self.deliveries += 1;
                 tamper(self, &packet);
-                self.deliver(packet);
+                if !(self.loses)(&packet) {
+                    self.deliver(packet);
+                }
             } else {
                 break;
             }

@@ -7,9 +7,10 @@ use selvedge_peer::Input;
 use selvedge_role::{
     Call, CallError, Caller, Context, Control, Flow, Map, Registry, Result, role, stored,
 };
+use selvedge_testkit::Packet;
 use selvedge_types::disk::Area;
 use selvedge_types::net::{Access, Frame, Lane, Protocol, Sender};
-use selvedge_types::operation::{Failure, Operation, Order, Outcome, RoleError, Topic};
+use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, RoleError, Topic};
 use selvedge_types::request::{CallId, Request, RequestKind};
 use selvedge_types::token::{Grant, TokenId};
 use selvedge_types::*;
@@ -238,6 +239,82 @@ fn a_chunk_counts_once_though_a_holder_that_is_marked_up_misses_it() {
         let done = user.until_full(fabric, |n| Operation::put(vec![n as u8; 10_000].into(), pin));
         assert!((35..=39).contains(&done), "seed {seed}: {done}");
     }
+}
+
+/// What the directory has counted, once all peers have given their credit back.
+fn counted(fabric: &mut Fabric) -> u64 {
+    fabric.wait(3);
+    let list = Directory::at(Directory::of_name("t")).list(String::new());
+    ADMIN.call(fabric, list).unwrap()[0].usage.total(&view(fabric), fabric.now().wall_ms)
+}
+
+fn is_peers_put(packet: &Packet) -> bool {
+    let envelope = packet.frame.open().unwrap();
+    packet.from != CLIENT
+        && envelope.protocol == Protocol::Request
+        && matches!(envelope.message().unwrap(), Request { kind: RequestKind::Put { .. }, .. })
+}
+
+/// A holder passes a chunk on, as a gateway or for a client. It reaches all but the holders in the mask
+/// `deaf`, and is restarted. Gives the percentage of the chunk that is counted, if it is stored.
+fn count_after_a_restart(is_gateway: bool, deaf: u8, is_repeated: bool) -> Option<u64> {
+    const SIZE: usize = 200_000;
+    let fabric = &mut running(9);
+    let token = create(fabric, "t", None);
+    let set = Directory::at(Directory::of_name("t")).set_quota("t".into(), Some(2 * QUOTA));
+    ADMIN.call(fabric, set).unwrap();
+    let pin = User(token, None).call(fabric, Book::at("own-1").pin()).unwrap();
+    let (bytes, before) = (Bytes::from(vec![7; SIZE]), counted(fabric));
+    let (hash, put) = (Hash::of(&bytes), Operation::put(bytes, pin));
+    let slot = view(fabric).slot(hash.slot(view(fabric).slot_count()));
+    let holders = [0, 1, 2].map(|it| slot.holders[it].0 as usize);
+    let is_deaf = move |node| (0..3).any(|it| holders[it] == node && deaf >> it & 1 == 1);
+    fabric.loses = Box::new(move |it| is_deaf(it.to) && is_peers_put(it));
+    fabric.access = token;
+    let (node, operation) = match is_gateway {
+        true => (holders[0], Operation::OnBehalf(token, put.clone().into())),
+        false => (CLIENT, put.clone()),
+    };
+    fabric.give(node, Input::Submit { op: OpId(1 << 41), operation });
+    let mut sender = None;
+    for _ in 0..8 {
+        fabric.step(&mut |_, it| sender = sender.or(is_peers_put(it).then_some(it.from)));
+    }
+    fabric.loses = Box::new(|_| false);
+    fabric.start(sender.expect("no holder has passed it on"));
+    fabric.start(CLIENT);
+    fabric.wait(if is_repeated { 4 } else { 30 });
+    if is_repeated {
+        User(token, None).run(fabric, put).unwrap();
+    }
+    let is_stored = ADMIN.run(fabric, Operation::Get(hash)).unwrap() != Done::Absent;
+    is_stored.then(|| (counted(fabric) - before) * 100 / SIZE as u64)
+}
+
+#[test]
+fn a_chunk_counts_in_full_though_the_holder_that_passes_it_on_is_restarted() {
+    for (is_gateway, is_repeated) in [(false, true), (false, false), (true, true), (true, false)] {
+        let percents = [0, 1, 2, 4, 7].map(|it| count_after_a_restart(is_gateway, it, is_repeated));
+        // The share of the one that died may count twice, and its credit counts too.
+        let are_right = percents.iter().flatten().all(|it| (100..150).contains(it));
+        assert!(are_right && percents[0].is_some(), "{is_gateway}, {is_repeated}: {percents:?}");
+    }
+}
+
+#[test]
+fn repeats_get_no_chunk_past_a_quota() {
+    let fabric = &mut running(10);
+    let user = User(create(fabric, "t", None), None);
+    let pin = user.call(fabric, Book::at("own-1").pin()).unwrap();
+    let put = |n| Operation::put(vec![n; 16_000].into(), pin);
+    let mut stored = 0;
+    for _ in 0..3 {
+        fabric.access = user.0;
+        let ops = Vec::from_iter((0..60).map(|n| fabric.submit(put(n))));
+        stored = ops.into_iter().filter(|&op| finish(fabric, op).is_ok()).count();
+        fabric.wait(15);
+    }
+    assert!((12..=QUOTA as usize / 16_000).contains(&stored), "{stored}");
 }
 
 #[test]

@@ -1,18 +1,22 @@
 //! What a named token has paid for a chunk.
 //!
 //! Each holder that is up charges its share, and repair is free. So a write waits to hear that from all, and has
-//! one that has the chunk charge the shares of those that are overdue.
+//! one that has the chunk charge the shares of those that are overdue. Then it tells them that all is paid. A holder
+//! that is not told repeats the write itself.
 
 use super::{Heard, Run};
 use arrayvec::ArrayVec;
-use selvedge_types::request::RequestKind;
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{Bytes, PeerId, SlotConfig};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bill {
     shares: u8,
     payers: ArrayVec<PeerId, 5>,
+    /// So many of them know that all is paid.
+    told: u8,
     is_paid: bool,
+    was_denied: bool,
     /// The holders that had the chunk when the others were given up, and may have credit.
     pub holders: ArrayVec<PeerId, 5>,
 }
@@ -21,14 +25,38 @@ impl Bill {
     pub fn on_paid(&mut self, peer: PeerId, shares: u8) {
         self.is_paid |= shares == 1;
         self.shares = self.shares.max(shares);
-        if !self.payers.contains(&peer) && !self.payers.is_full() {
+        if shares > 1 && !self.payers.contains(&peer) && !self.payers.is_full() {
             self.payers.push(peer);
         }
     }
 
-    /// Whether the write can do without `peer`, which has no credit left.
-    pub fn can_spare(&self, peer: PeerId) -> bool {
-        self.holders[..] != [peer] && 2 * self.payers.len() > self.shares.into()
+    /// Whether any holder is known to have charged for it.
+    pub fn has_begun(&self) -> bool {
+        self.shares > 0
+    }
+
+    /// Sends each payer that `notice`, once nothing is unpaid.
+    pub fn close(&mut self, run: &mut Run, notice: RequestKind) {
+        while self.unpaid().is_none()
+            && let Some(&peer) = self.payers.get(usize::from(self.told))
+        {
+            self.told += 1;
+            let (priority, behalf) = (u16::MAX, run.contacts.behalf);
+            run.ask_aside(peer, |op| Request {
+                priority,
+                behalf,
+                ..Request::new(op, notice.clone())
+            });
+        }
+    }
+
+    /// Notes that `peer` has no credit left, and says whether the write can go on. It does after the first
+    /// such word, which may come before the others have charged.
+    pub fn on_denied(&mut self, peer: PeerId) -> bool {
+        let is_first = !core::mem::replace(&mut self.was_denied, true) && self.holders.is_empty();
+        let was_last = self.holders[..] == [peer];
+        self.holders.retain(|it| *it != peer);
+        is_first || !was_last && 2 * self.payers.len() > self.shares.into()
     }
 
     /// So many of so many shares, if any are left.

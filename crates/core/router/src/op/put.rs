@@ -7,6 +7,7 @@
 use super::{Heard, Run, bill::Bill};
 use arrayvec::ArrayVec;
 use selvedge_types::file::{FIRST_WINDOW, PART_BYTES};
+use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Duration, Fence, Hash, Holders, PeerId, PinId, SlotConfig};
@@ -123,6 +124,9 @@ impl Put {
 
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
+        if self.bill.has_begun() && self.fence.is_none() {
+            self.bill.close(run, self.request(false, Some((0, 1))));
+        }
         let stored = |peer| run.acked(peer, config.epoch).is_some();
         let is_enough = self.is_enough(run, &config, stored);
         if !self.bill.holders.is_empty()
@@ -307,10 +311,25 @@ impl Put {
         self.is_enough(run, config, |peer| prompt.contains(&peer))
     }
 
+    /// Whether this peer would be the only holder to have charged a token for the chunk. If it then
+    /// died, repair would make the other copies for nothing.
+    fn is_own_copy_early(&self, run: &mut Run, config: &SlotConfig, me: PeerId) -> bool {
+        let others = || config.up.iter().copied().filter(|&it| it != me);
+        let has_it =
+            |it| run.acked(it, config.epoch).is_some() || run.has_handed_over(it, &self.bytes);
+        !self.bill.has_begun() && !others().any(has_it) && others().any(|it| may_answer(run, it))
+    }
+
     /// Sends what is due. Returns whether some holder has yet to be sent all that it needs.
     fn send(&mut self, run: &mut Run, config: &SlotConfig) -> bool {
         let mut is_sending = false;
-        for &peer in &config.up {
+        let is_billed =
+            matches!(run.contacts.behalf, Some(Access::Named(_))) && self.fence.is_none();
+        let last = run.cx.sender.peer.filter(|me| is_billed && config.up.contains(me));
+        for peer in config.up.iter().copied().filter(|&it| Some(it) != last).chain(last) {
+            if Some(peer) == last && self.is_own_copy_early(run, config, peer) {
+                return true;
+            }
             let (heard, is_needy) = (run.contacts.heard(peer), self.needy.contains(&peer));
             let has_acked = matches!(heard, Some(Heard::Acked { .. }));
             let has_body = !has_acked

@@ -391,6 +391,12 @@ impl Run<'_, '_> {
         self.progress(peer).is_some_and(|it| it.1.is_indirect)
     }
 
+    /// Whether all of `body` has left for `peer`, which is to spread it.
+    pub fn has_handed_over(&self, peer: PeerId, body: &Bytes) -> bool {
+        let total = self.cx.probe.size_of(body);
+        self.progress(peer).is_some_and(|(_, it)| it.is_indirect && it.next >= total)
+    }
+
     /// Sends as much more of `body` as there is room for. Returns whether any is left.
     pub fn upload_more(
         &mut self,
