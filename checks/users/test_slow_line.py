@@ -13,7 +13,8 @@ from pathlib import Path
 from urllib.request import Request, urlopen
 
 import pytest
-from selvedge_client import Client, UnknownOutcomeError
+from selvedge_client import Client, UnknownOutcomeError, uploads
+from selvedge_client.transport import Transport
 
 from checks.outside import fabric as outside
 from checks.outside.history import History
@@ -68,10 +69,6 @@ def test_a_client_waits_for_a_first_view_that_still_arrives(fabric: Fabric) -> N
     assert slow.returncode == 0, slow.stderr
 
 
-class TimedOutError(AssertionError):
-    """The client gave up a transfer that was quicker than the slowest line that it plans for."""
-
-
 def wait_until(is_so: Callable[[], object]) -> None:
     deadline = time.monotonic() + LIMIT_S
     while True:
@@ -82,20 +79,15 @@ def wait_until(is_so: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def chunks_beyond_the_first_peer(fabric: Fabric) -> float:
-    lines = "".join(ask(fabric, peer, "GET", "/metrics") for peer in range(1, 5)).splitlines()
-    return sum(float(it.split()[1]) for it in lines if it.startswith("selvedge_chunks_chunks "))
-
-
 @pytest.fixture
 def capped(tmp_path: Path) -> Iterator[Fabric]:
-    """Five peers. The first has the slowest line that the client plans for.
+    """Five peers. The first has a line that takes over a second for each part's copies.
 
     It has that from its first start, and few slots, so that only a test's own bytes fill the line.
     """
     hosts, founding = loopback(6), outside.Founding(slots=64)
     peers = outside.Fabric(Path(PROGRAM), tmp_path, hosts, [], History(), founding, couriers=False)
-    peers.options[0] = "--max-upload=1Mbit/s"
+    peers.options[0] = "--max-upload=16Mbit/s"
     with closing(peers):
         peers.start(*peers.peers)
         fabric = Fabric(tmp_path, peers.token, [{"http": f"{it.front}:{it.http}"} for it in hosts])
@@ -103,37 +95,32 @@ def capped(tmp_path: Path) -> Iterator[Fabric]:
         yield fabric
 
 
-@pytest.mark.xfail(strict=True, raises=TimedOutError)
-def test_known_issue_python_gives_up_a_file_that_its_gateway_still_passes_on(
-    capped: Fabric,
-) -> None:
+def test_python_waits_for_a_file_that_its_gateway_still_passes_on(capped: Fabric) -> None:
     """A gateway takes several parts at once, and reads no more until one has crossed its line."""
-    file = io.BytesIO(random.Random(1).randbytes(50 << 20))
-    try:
-        Client([capped.url(0)], capped.token, patience=0).put_file(file)
-    except UnknownOutcomeError as error:
-        if "timed out" not in str(error):
-            raise
-        # The file was moving, since the next of its parts arrives.
-        arrived = chunks_beyond_the_first_peer(capped)
-        wait_until(lambda: chunks_beyond_the_first_peer(capped) > arrived)
-        raise TimedOutError from error
+    data = random.Random(1).randbytes(20 << 20)
+    name = Client([capped.url(0)], capped.token, timeout=2, patience=0).put_file(io.BytesIO(data))
+    is_same = b"".join(Client([capped.url(1)], capped.token).read_file(name)) == data
+    assert is_same
 
 
-class StillWaitingError(AssertionError):
-    """The client waits for a silent gateway long after its timeout."""
-
-
-@pytest.mark.xfail(strict=True, raises=StillWaitingError)
-def test_known_issue_a_small_publication_waits_minutes_for_a_hung_gateway(fabric: Fabric) -> None:
-    with ThreadPoolExecutor() as pool, socket.create_server(("127.0.0.1", 0)) as hung:
+@pytest.mark.parametrize("size", [5, 50 << 20])
+def test_a_publication_leaves_a_hung_gateway_after_its_timeout(fabric: Fabric, size: int) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as hung:
         peers = [f"http://127.0.0.1:{hung.getsockname()[1]}", fabric.url(0)]
-        datasets = Client(peers, fabric.token, timeout=2).datasets
-        pool.submit(datasets.publish, "obs", {"file": b"small"})
-        with hung.accept()[0] as taken, suppress(TimeoutError):
-            # The client's leaving ends the stream.
-            taken.settimeout(8)
-            while taken.recv(1 << 16):
-                pass
-            return
-    raise StillWaitingError
+        began, datasets = time.monotonic(), Client(peers, fabric.token, timeout=2).datasets
+        assert datasets.publish("obs", {"file": bytes(size)}) == 1
+        assert time.monotonic() - began < 20
+
+
+@pytest.mark.parametrize("size", [100_000, 50 << 20])
+def test_python_waits_for_a_gateway_that_is_there_but_not_for_ever(
+    monkeypatch: pytest.MonkeyPatch, size: int
+) -> None:
+    """It neither reads nor answers, as behind a balancer whose other gateways are well."""
+    monkeypatch.setattr(Transport, "_is_there", lambda *_: True)
+    monkeypatch.setattr(uploads, "BUFFERED_BYTES", 100_000)
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        peers, began = [f"http://127.0.0.1:{hung.getsockname()[1]}"], time.monotonic()
+        with pytest.raises(UnknownOutcomeError, match="timed out"):
+            Client(peers, "token", timeout=0.2, patience=0).put_file(io.BytesIO(bytes(size)))
+        assert 2.4 < time.monotonic() - began < 20

@@ -12,4 +12,4 @@
 
 **Cost.** 64 KiB a second during second readings that last over a second.
 
-**Left.** The same test found that a small publication waits 146 s for a hung gateway, since an archive's size is not known when its timeout is chosen. No fix was tried; it is a known issue.
+**Left.** The same test found that a small publication waits 146 s for a hung gateway, since an archive's size is not known when its timeout is chosen. That was [mended later](python-could-not-tell-slow-from-hung.md).

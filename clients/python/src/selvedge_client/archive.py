@@ -52,7 +52,7 @@ class Archive:
         self.files = self.size = 0
 
     def __len__(self) -> int:
-        """Its size is not known, so its answer is waited for as that to a large body is."""
+        """Its size is not known, so a gateway that is there gets as long as for a large body."""
         return 1 << 30
 
     def __iter__(self) -> Iterator[bytes]:

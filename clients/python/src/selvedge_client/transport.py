@@ -6,29 +6,25 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from http import HTTPStatus
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 from urllib.parse import quote
 
 import urllib3
-from urllib3.connection import HTTPSConnection
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from . import answers
 from .errors import RefusedError, RequestError, UnknownOutcomeError, WrongAnswerError
 from .keys import header_of
+from .uploads import BUFFERED_BYTES, POOLS, Wait, on_its_way
 
 FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
 # A `Retry-After` up to this long is waited for even if patience runs out meanwhile.
 SHORT_WAIT = 10.0
-# A body that has been handed over may still be on its way, in sockets and from the gateway to its
-# holders. Up to this much of it is given the time that 1 Mbit/s needs.
-BUFFERED_BYTES = 16 << 20
-SLOWEST_BYTES_PER_S = 125_000
-# `timeout` applies to the sending of each block.
+# A body is sent in blocks, and one of up to this size needs no `Wait`.
 BLOCK_BYTES = 1 << 16
 TRANSIENT = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT)
 # The code of an answer that is not a gateway's. It does not say whether the request ran.
@@ -43,20 +39,6 @@ class Blocks(Protocol):
     def __len__(self) -> int: ...
 
     def __iter__(self) -> Iterator[bytes]: ...
-
-
-class _TlsConnection(HTTPSConnection):
-    """Reads the answer of a gateway that has refused a long body and closed, as plain HTTP does."""
-
-    def request(self, *arguments: Any, **options: Any) -> None:
-        try:
-            super().request(*arguments, **options)
-        except ssl.SSLEOFError as closed:
-            raise BrokenPipeError from closed
-
-
-class _TlsPool(urllib3.HTTPSConnectionPool):
-    ConnectionCls = _TlsConnection
 
 
 class Transport:
@@ -88,7 +70,7 @@ class Transport:
         process = os.getpid()
         if process not in self._pools:
             pool = self._new_pool()
-            pool.pool_classes_by_scheme = {"http": urllib3.HTTPConnectionPool, "https": _TlsPool}
+            pool.pool_classes_by_scheme = POOLS
             self._pools.setdefault(process, pool)
         return self._pools[process]
 
@@ -99,6 +81,13 @@ class Transport:
     def move_on(self) -> None:
         """Has the next request begin with another peer."""
         self._current += 1
+
+    def _is_there(self, peer: str, seconds: float) -> bool:
+        with suppress(HTTPError):
+            timeout = urllib3.Timeout(total=seconds)
+            answer = self._pool.request("GET", peer + "/healthz", timeout=timeout, redirect=False)
+            return answer.status == HTTPStatus.OK
+        return False
 
     def request(
         self,
@@ -125,9 +114,10 @@ class Transport:
             headers |= {"Idempotency-Key": header_of(key), "Content-Type": "application/json"}
         if body and isinstance(body, bytes):
             headers["Content-Length"] = str(len(body))
-        buffered = BUFFERED_BYTES if is_commit else min(len(body), BUFFERED_BYTES)
-        on_its_way = buffered / SLOWEST_BYTES_PER_S
-        timeout = urllib3.Timeout(connect=self._timeout, read=self._timeout + on_its_way)
+        size = BUFFERED_BYTES if is_commit else len(body)
+        is_long = size > BLOCK_BYTES
+        silence = self._timeout + (0 if is_long else on_its_way(size))
+        timeout = urllib3.Timeout(connect=self._timeout, read=silence)
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
         deadline, not_before = None, [0.0] * len(self._peers)
         wrong: dict[str, str] = {}
@@ -142,7 +132,9 @@ class Transport:
                 if response is None or response.status < HTTPStatus.MULTIPLE_CHOICES:
                     stamped = headers | _stamp_in(response)
                     send = partial(send, headers=stamped, preload_content=not is_watch)
-                    response = send(method, peer + path, body=_blocks(body))
+                    limits = Wait(self._timeout, size, partial(self._is_there, peer))
+                    with limits.applied() if is_long else nullcontext():
+                        response = send(method, peer + path, body=_blocks(body))
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return read(response)
                 error = _error_of(response)
