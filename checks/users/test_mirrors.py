@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from selvedge_client import Client, RequestError
+from selvedge_client import Client, RequestError, answers
 
 from .conftest import LIMIT_S, ROOT, Fabric
 from .test_python_datasets import post
@@ -530,3 +530,23 @@ def test_a_mirror_of_all_datasets_keeps_those_whose_catalog_is_away(fabric: Fabr
         assert listed.status == 503, listed.data
     assert subprocess.run(sync, check=False, timeout=LIMIT_S).returncode
     assert contents(Path("copy")) == {f"{name}/1/file": b"1" for name in homes}
+
+
+@pytest.mark.parametrize(("door", "is_proxied"), [("http", False)])
+@pytest.mark.parametrize("public", [False, True])
+def test_python_gets_only_its_range_through_nginx(
+    fabric: Fabric, cache: str, monkeypatch: pytest.MonkeyPatch, public: bool
+) -> None:
+    data, sizes, stretch = os.urandom(9 << 20), list[int](), answers.stretch
+    Client.local(fabric.folder).datasets.publish("obs", {"large": data}, public=public)
+
+    def measured(response: urllib3.BaseHTTPResponse, wanted: range) -> bytes:
+        sizes.append(len(response.data))
+        return stretch(response, wanted)
+
+    monkeypatch.setattr(answers, "stretch", measured)
+    datasets = Client([f"http://{cache}"], fabric.token).datasets
+    for start in [0, 0, 5 << 20]:
+        is_same = b"".join(datasets.read("obs/large", start)) == data[start:]
+        assert is_same
+    assert sum(sizes) < 23 << 20

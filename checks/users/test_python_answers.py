@@ -394,10 +394,7 @@ def test_a_token_is_trimmed_and_no_error_quotes_it(fabric: Fabric) -> None:
         Client([fabric.url(0)], "secret\nmore")
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError)
-def test_known_issue_python_reads_all_of_a_file_for_each_range_that_a_cache_ignores(
-    fabric: Fabric,
-) -> None:
+def test_python_reads_a_file_once_through_a_cache_that_ignores_ranges(fabric: Fabric) -> None:
     data, sent = random.Random(1).randbytes(24 << 20), list[int]()
     Client.local(fabric.folder).datasets.publish("obs", {"large": data})
 
@@ -409,8 +406,7 @@ def test_known_issue_python_reads_all_of_a_file_for_each_range_that_a_cache_igno
 
     with proxy(ignore_range) as client:
         assert blake3(b"".join(client.datasets.read("obs/large"))).digest() == blake3(data).digest()
-    if sum(sent) > 2 * len(data):
-        raise OverflowError(f"{sum(sent)} bytes were sent")
+    assert sum(sent) < 1.1 * len(data)
 
 
 def test_a_doubtful_calls_key_holds_for_the_same_arguments(fabric: Fabric) -> None:

@@ -30,7 +30,7 @@ def version(response: BaseHTTPResponse) -> str:
 
 def stretch(response: BaseHTTPResponse, wanted: range) -> bytes:
     """What is given as a file's `wanted` bytes, unchecked. A server may send all of the file."""
-    is_cut = "Content-Range" in response.headers
+    is_cut = "Content-Range" in response.headers or len(response.data) == len(wanted)
     return response.data if is_cut else response.data[wanted.start : wanted.stop]
 
 

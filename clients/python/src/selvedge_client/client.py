@@ -57,7 +57,7 @@ class Client:
     ) -> None:
         self._transport = Transport(peers, token, ca_file, timeout, patience)
         self._keys = Keys()
-        self.datasets = Datasets(self._transport, self._fetch)
+        self.datasets = Datasets(self._transport)
 
     @classmethod
     def local(cls, folder: str | os.PathLike[str] = "selvedge-data") -> Self:

@@ -21,7 +21,6 @@ from . import answers, ranges, watches
 from .archive import TEXT, Archive, ChangedError, Tree, UnreadableError
 from .copies import Copy, Entry, sync
 from .errors import RefusedError, RequestError
-from .files import Fetch
 from .transport import Transport, segment
 
 # How much of a file one request reads, and how many requests or files are under way.
@@ -51,10 +50,10 @@ class _Address:
             raise ValueError(f"an address is NAME[@VERSION][/PATH], and {text!r} is not")
         return cls(name, version or "latest", path)
 
-    def url(self) -> str:
+    def url(self, *pairs: str) -> str:
         names = filter(None, [self.name, self.version, *self.path.split("/")])
-        query = f"?latest={segment(self.edition)}" if self.edition else ""
-        return "/d/" + "/".join(map(segment, names)) + query
+        query = "&".join((f"latest={segment(self.edition)}", *pairs) if self.edition else pairs)
+        return "/d/" + "/".join(map(segment, names)) + (query and f"?{query}")
 
 
 @dataclass(frozen=True)
@@ -69,8 +68,8 @@ class File:
 class Datasets:
     """A fabric's datasets. An address is `NAME[@VERSION][/PATH]`."""
 
-    def __init__(self, transport: Transport, fetch: Fetch) -> None:
-        self._transport, self._fetch = transport, fetch
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
 
     def publish(
         self,
@@ -288,12 +287,20 @@ class Datasets:
         def read(run: ranges.Run) -> bytes:
             return self._range(file, ranges.span(run), lambda it: ranges.checked(run, it, wanted))
 
-        yield from _ahead(read, ranges.runs(self._fetch, parts, wanted, RANGE_BYTES), WINDOW)
+        def fetch(name: str, offset: int) -> bytes:
+            path = file.url(f"parts={segment(name)}", f"at={offset}")
+            return self._transport.request("GET", path, partial(answers.chunk, name=name))
+
+        yield from _ahead(read, ranges.runs(fetch, parts, wanted, RANGE_BYTES), WINDOW)
 
     def _range(self, file: _Address, span: range, check: Callable[[bytes], bytes]) -> bytes:
-        headers = {"Range": f"bytes={span.start}-{span[-1]}"}
+        """The query has the range too, since a cache may leave the header out."""
+        wanted = f"bytes={span.start}-{span[-1]}"
         return self._transport.request(
-            "GET", file.url(), lambda it: check(answers.stretch(it, span)), headers=headers
+            "GET",
+            file.url(wanted),
+            lambda it: check(answers.stretch(it, span)),
+            headers={"Range": wanted},
         )
 
     def _unfold(self, source: _Address, copy: Copy) -> Iterator[Callable[[], None]]:

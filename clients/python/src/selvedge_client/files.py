@@ -21,6 +21,8 @@ WINDOW = 8
 
 # Gives the chunk with a hash, checked against it.
 Fetch = Callable[[str], bytes]
+# The same for a file's list, which is told by its place in the file too.
+FetchList = Callable[[str, int], bytes]
 
 
 class Upload:
@@ -90,7 +92,7 @@ def download(fetch: Fetch, name: str, start: int, stop: int | None) -> Iterator[
     try:
         # The window opens as parts arrive, so that a slow line gives its first bytes soon.
         window = 2
-        for part, offset in walk(fetch, root, 0, range(start, end)):
+        for part, offset in walk(lambda it, _: fetch(it), root, 0, range(start, end)):
             ahead.append(pool.submit(read, part, offset))
             if len(ahead) >= window:
                 yield ahead.popleft().result()
@@ -101,14 +103,16 @@ def download(fetch: Fetch, name: str, start: int, stop: int | None) -> Iterator[
         pool.shutdown(wait=False, cancel_futures=True)
 
 
-def walk(fetch: Fetch, root: ChunkList, offset: int, wanted: range) -> Iterator[tuple[Part, int]]:
+def walk(
+    fetch: FetchList, root: ChunkList, offset: int, wanted: range
+) -> Iterator[tuple[Part, int]]:
     """The parts that have any of the `wanted` bytes, each with its place in the file."""
     for part in root.parts:
         if max(offset, wanted.start) < min(offset + part.size, wanted.stop):
             if root.depth == 0:
                 yield part, offset
             else:
-                inner = ChunkList.decode(fetch(part.name))
+                inner = ChunkList.decode(fetch(part.name, offset))
                 if inner is None or (inner.depth, inner.size) != (root.depth - 1, part.size):
                     raise _malformed(part)
                 yield from walk(fetch, inner, offset, wanted)

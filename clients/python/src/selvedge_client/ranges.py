@@ -6,18 +6,18 @@ from typing import Any
 from blake3 import blake3
 
 from .errors import WrongAnswerError
-from .files import Fetch, walk
+from .files import FetchList, walk
 from .lists import ChunkList, Part
 
 # Parts that follow each other, each with its place in the file.
 Run = list[tuple[Part, int]]
 
 
-def runs(fetch: Fetch, file: dict[str, Any], wanted: range, most_bytes: int) -> Iterator[Run]:
+def runs(fetch: FetchList, file: dict[str, Any], wanted: range, most_bytes: int) -> Iterator[Run]:
     """The parts that have the `wanted` bytes of a `file`, which is as `?parts` describes it."""
     root: ChunkList | None = ChunkList(0, [Part(file["hash"], file["bytes"])])
     if file["list"]:
-        root = ChunkList.decode(fetch(file["list"]))
+        root = ChunkList.decode(fetch(file["list"], 0))
     if root is None or root.size != file["bytes"]:
         raise WrongAnswerError(f"chunk {file['list']} is not the file's list")
     run: Run = []

@@ -1,7 +1,7 @@
 //! Chunks as readers use them, so that one who reads often need fetch and decode each only once.
 
 use crate::page::Page;
-use crate::{Branch, Datasets, Entry, Error, Result, Store};
+use crate::{Branch, Content, Datasets, Entry, Error, File, Node, Result, Store};
 use alloc::{format, sync::Arc, vec::Vec};
 use core::ops::Range;
 use selvedge_types::file::{ChunkList, FileError, Part};
@@ -100,6 +100,27 @@ impl<S: Store> Datasets<S> {
         let list = Arc::new(List { list, ends });
         self.0.note(hash, Decoded { form: Form::List(list.clone()), bytes });
         Ok(list)
+    }
+
+    /// The bytes of one of a file's lists, if that has the hash `wanted` and covers the byte `at`.
+    pub async fn list_of(&self, file: &File, wanted: Hash, mut at: u64) -> Result<Option<Bytes>> {
+        self.check_not_banned(file).await?;
+        let Content::Listed { list: Node { mut hash, .. }, .. } = file.content else {
+            return Ok(None);
+        };
+        let mut above = u8::MAX;
+        while hash != wanted {
+            let List { list, ends } = &*self.chunk_list(hash).await?;
+            let place = ends.partition_point(|&end| end <= at);
+            let Some(part) = list.parts.get(place).filter(|_| (1..above).contains(&list.depth))
+            else {
+                return Ok(None);
+            };
+            (hash, at, above) = (part.hash, at - (ends[place] - part.bytes), list.depth);
+        }
+        // A tree could name any chunk as a list.
+        self.chunk_list(hash).await?;
+        self.chunk(hash).await.map(Some)
     }
 
     /// The fewest parts under the list `top` that have `range`, and where it lies in them.

@@ -272,8 +272,8 @@ async fn in_version(
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
     match &found.entry.kind {
         Kind::File(_) if is_list => Err(Error::not_found(format!("{address} is not a folder"))),
-        Kind::File(it) if head.uri.query() == Some("parts") && !datasets.0.is_for_stranger => {
-            Ok(file::parts_of(it, None))
+        Kind::File(it) if file::wants_parts(datasets, head) => {
+            Box::pin(file::parts_of(datasets, head, it, None)).await
         }
         Kind::File(_) if is_latest => Ok(latest::redirect(address, dataset, path)),
         // In place, since `wget -r` would not also save the file that a redirect led it to.

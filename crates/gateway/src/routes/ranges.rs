@@ -41,9 +41,11 @@ pub fn wanted(
 ) -> Result<Vec<Range<u64>>, Error> {
     let is_same = head.headers.get(IF_RANGE).is_none_or(|it| names.iter().any(|name| it == name));
     let is_heeded = is_same && size > 0 && (head.method == Method::GET || rules == Rules::S3);
-    let header = head.headers.get(RANGE).filter(|_| is_heeded);
-    let Some(Ok(ranges)) = header.and_then(|text| text.to_str().ok()).map(parse_range_header)
-    else {
+    // A cache leaves the header out, even where it may not keep the file.
+    let mut pairs = head.uri.query().unwrap_or_default().split('&');
+    let in_query = pairs.find(|it| rules != Rules::S3 && it.starts_with("bytes="));
+    let asked = in_query.or_else(|| head.headers.get(RANGE)?.to_str().ok());
+    let Some(Ok(ranges)) = asked.filter(|_| is_heeded).map(parse_range_header) else {
         return Ok(Vec::new());
     };
     match ranges.validate(size) {

@@ -1,8 +1,9 @@
 //! One file of a dataset, over HTTP and S3 alike.
 
-use super::{Peer, downloads, latest};
+use super::{Peer, downloads, latest, parameter};
 use crate::error::Error;
 use crate::reply::{self, Reply};
+use crate::routes::chunks::OCTETS;
 use crate::routes::conditions::{etag, unchanged, unchanged_since};
 use crate::routes::ranges::{self, Rules};
 use crate::routes::{Answer, files};
@@ -13,6 +14,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode, http::request::Parts};
 use selvedge_dataset::{Content, Dataset, Datasets, Entry, File, Modified, escape};
 use selvedge_types::{Bytes, Duration, Hash};
+use serde_json::json;
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -170,15 +172,36 @@ pub fn name_charset(reply: &mut Reply) {
     }
 }
 
-/// What a reader needs to check a range. A file with no chunk list is one part. One with an
-/// `edition` is to be read by that, and not by its version's number.
-pub fn parts_of(file: &File, edition: Option<Hash>) -> Reply {
-    let list = if let Content::Listed { list, .. } = file.content { Some(list.hash) } else { None };
-    let mut parts = serde_json::json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
-    if let Some(mark) = edition {
-        parts["edition"] = mark.to_string().into();
-    }
-    let mut reply = reply::json(&parts);
+/// Whether the request is for what its reader needs to check a range.
+pub fn wants_parts(datasets: &Datasets<Peer>, head: &Parts) -> bool {
+    (head.uri.query() == Some("parts") || parameter(head, "parts=").is_some())
+        && !datasets.0.is_for_stranger
+}
+
+/// Describes a file, or gives one of its chunk lists, which a named token can't read by hash. A file
+/// with no list is one part. One with an `edition` is to be read by that, and not by its version's number.
+pub async fn parts_of(
+    datasets: &Datasets<Peer>,
+    head: &Parts,
+    file: &File,
+    edition: Option<Hash>,
+) -> Answer {
+    let text = |name| parameter(head, name).map(|it| String::from_utf8_lossy(&it).into_owned());
+    let mut reply = if let Some(hash) = text("parts=") {
+        let at = text("at=").map_or(Ok(0), |it| it.parse());
+        let at = at.map_err(|_| Error::invalid("at is not a number"))?;
+        let list = datasets.list_of(file, hash.parse().map_err(Error::invalid)?, at).await?;
+        let absent = || Error::invalid(format!("the file has no list {hash} at byte {at}"));
+        reply::bytes(OCTETS, list.ok_or_else(absent)?)
+    } else {
+        let list =
+            if let Content::Listed { list, .. } = file.content { Some(list.hash) } else { None };
+        let mut parts = json!({ "hash": file.hash(), "bytes": file.bytes(), "list": list });
+        if let Some(mark) = edition {
+            parts["edition"] = mark.to_string().into();
+        }
+        reply::json(&parts)
+    };
     reply.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    reply
+    Ok(reply)
 }

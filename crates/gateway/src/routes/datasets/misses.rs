@@ -43,7 +43,7 @@ pub async fn reply(
     let reader = Reader { datasets: datasets.clone(), role, name, path };
     let asked = parameter(head, "latest=");
     let is_asked = |it: Edition| asked.as_deref() == Some(it.mark.to_string().as_bytes());
-    let wants_parts = head.uri.query() == Some("parts") && !datasets.0.is_for_stranger;
+    let wants_parts = file::wants_parts(datasets, head);
     // Only the whole of a file shows whether it is one that has been taken down.
     let streams = !wants_parts && datasets.0.view.takedowns() == 0;
     let found = match kept {
@@ -80,13 +80,13 @@ pub async fn reply(
     }
     let leaf = address.path.rsplit(|&it| it == b'/').next().unwrap_or_default();
     let mut reply = match &kept {
+        _ if asked.is_some() && !is_asked(edition) => return Err(changed()),
         Some(Entry { kind: Kind::File(it), .. }) if wants_parts => {
-            file::parts_of(it, Some(edition.mark))
+            file::parts_of(datasets, head, it, Some(edition.mark)).await?
         }
         _ if asked.is_none() => {
             super::latest::lead(&format!("./{}", escape(leaf)), &format!("={}", edition.mark))
         }
-        _ if !is_asked(edition) => return Err(changed()),
         _ => {
             let mut reply = send(reader, head, &dataset, kept, edition, leaf).await?;
             reply.headers_mut().insert(header::ETAG, reply::header(etag(edition.mark)));
