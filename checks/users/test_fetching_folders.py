@@ -244,15 +244,25 @@ def test_known_issue_a_fetch_fails_on_a_mount_that_has_yet_to_upload(
             rclone.terminate()
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError)
-def test_known_issue_a_leftover_without_a_note_is_taken_for_an_edit(mirror: Mirror) -> None:
-    mirror.update({"returns": b"1"})
-    os.removexattr(mirror.copy, "user.selvedge.fetched.obs")
-    os.removexattr(mirror.copy / "returns", "user.selvedge.fetched")
-    mirror.update({"other": b"2"})
-    mirror.publish({"returns": b"3"})
-    if subprocess.run(mirror.words(), check=False, timeout=LIMIT_S).returncode:
-        raise RefusedError
+@on("own", "ramfs")
+def test_a_leftover_without_a_note_is_not_taken_for_an_edit(anywhere: Mirror) -> None:
+    """An earlier release has fetched it, from a version that is retired."""
+    anywhere.publish(first := dict.fromkeys(["returns", "folder/returns", "edited"], b"1"))
+    for name, data in first.items():
+        (anywhere.copy / name).parent.mkdir(exist_ok=True)
+        (anywhere.copy / name).write_bytes(data)
+        os.utime(anywhere.copy / name, (0, 0))
+    anywhere.update({"other": b"2"})
+    anywhere.update(third := {"other": b"2", "returns": b"3", "folder/returns": b"3"})
+    shelf = {".selvedge-replaced/returns": b"1", ".selvedge-replaced/folder/returns": b"1"}
+    found = contents(anywhere.copy)
+    found.pop(".selvedge-fetched", None)
+    assert found == third | shelf | {"edited": b"1"}
+    (anywhere.copy / "other").write_bytes(MINE)
+    os.utime(anywhere.copy / "other", (0, 0))
+    anywhere.publish({"other": b"4"})
+    assert "--delete" in anywhere.refusal()
+    assert (anywhere.copy / "other").read_bytes() == MINE
 
 
 def test_a_watcher_hears_last_of_the_new_file(mirror: Mirror) -> None:

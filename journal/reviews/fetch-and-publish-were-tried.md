@@ -14,7 +14,7 @@ Somebody who had written neither read the new [fetch](../bugs/datasets/fetch-des
 Neither loses anything, and each has an expected failure.
 
 - On rclone's mount with `--vfs-cache-mode writes`, a fetch that replaces files which are yet to be uploaded keeps each as `NAME.saved-…`, and fails. With `--vfs-write-back 0`, or with no cache, four updates in a row were right. We did not trace it.
-- A leftover with no note counts as the user's once the copy has its notes. If a later version has that name again, the fetch refuses it as an edit. It takes a copy of an earlier release or a kill as above, and a retired version.
+- A leftover with no note counts as the user's once the copy has its notes. If a later version has that name again, the fetch refuses it as an edit. It takes a copy of an earlier release or a kill as above, and a retired version. It was [mended later](../bugs/datasets/a-leftover-passed-for-an-edit.md).
 
 **A wrong guess.** An upload of 3 KB with a sparse file of 2^60 bytes kept a gateway's core busy after its client had gone, so we limited holes to 1 TiB. But we had watched for only 4 s, and a gateway [ends such a request](../bugs/clients/a-stop-misjudged-its-clients.md) after 30 s, as a test that the limit broke showed. The limit is gone again.
 

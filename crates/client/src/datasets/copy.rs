@@ -2,7 +2,7 @@
 
 use super::folder::{Folder, is_unfinished, modified, name_in, split};
 use super::large;
-use super::notes::Notes;
+use super::notes::{Notes, Unnoted};
 use super::off_thread;
 use super::scan::{Reader, Scan};
 use super::swaps::Swaps;
@@ -146,14 +146,15 @@ struct Survey<'a> {
     found: Found,
     /// `None` if it does not matter who has made a file.
     notes: Option<&'a Notes>,
-    /// Whether each file that a fetch has made has its note.
-    is_noted: bool,
+    /// `None` unless each other file that a fetch has made has its note.
+    unnoted: Option<Unnoted>,
 }
 
 impl Survey<'_> {
     fn origin(&self, folder: &Folder, path: &[u8], stat: &Stat, entry: &Entry) -> Origin {
         let (Some(notes), name) = (self.notes, &entry.name) else { return Origin::Fetch };
         let has_note = |file| notes.has(&file, path, content_of(&entry.kind));
+        let is_noted = || self.unnoted.as_ref().is_some_and(|it| !it.covers(path));
         match &entry.kind {
             kind if *kind == *UNLIKE_ANY => Origin::User,
             // A link can have no note, and no edit either. Only a copy has had its time set.
@@ -162,12 +163,12 @@ impl Survey<'_> {
                 let order = folder.time_to_birth(name);
                 match order.unwrap_or((stat.st_mtime, stat.st_mtime_nsec).cmp(&changed)) {
                     Ordering::Equal => Origin::User,
-                    _ if self.is_noted => Origin::Fetch,
+                    _ if self.unnoted.is_some() => Origin::Fetch,
                     _ => Origin::Unknown,
                 }
             }
             _ if folder.read(name).is_ok_and(has_note) => Origin::Fetch,
-            _ if self.is_noted || folder.time_to_birth(name).is_some_and(Ordering::is_ge) => {
+            _ if is_noted() || folder.time_to_birth(name).is_some_and(Ordering::is_ge) => {
                 Origin::User
             }
             _ => Origin::Unknown,
@@ -264,7 +265,7 @@ impl Copy {
             client,
             found: Found::default(),
             notes: scope.is_sparing.then_some(&notes),
-            is_noted: scope.only.is_none() && notes.are_complete(&root),
+            unnoted: notes.exceptions(&root).filter(|_| scope.only.is_none()),
         };
         let (mut scan, mut unfinished) = (Scan::new(&path, &mut survey), Vec::new());
         if let Some(name) = &scope.only {

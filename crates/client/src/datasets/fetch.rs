@@ -236,16 +236,20 @@ impl<P: Fn(u64) + Sync> Fetch<'_, P> {
                 self.sweeper.remove_banned(path, &kind).await?;
             }
         }
+        let mut left = Vec::new();
         for (folder, keys) in sweeps {
-            let left = self.sweeper.sweep(&folder, keys).await?;
-            fetched.left.extend(left.iter().map(|key| self.copy.locate(&join(&folder, key))));
+            left.extend(
+                self.sweeper.sweep(&folder, keys).await?.iter().map(|it| join(&folder, it)),
+            );
         }
+        fetched.left.extend(left.iter().map(|path| self.copy.locate(path)));
+        left.retain(|path| self.copy.item(path).is_none_or(|it| it.origin == Origin::Unknown));
         let (copy, is_noted) =
             (self.copy.clone(), !is_exact && matches!(top.kind, Kind::Folder(_)));
         self.in_folder(b"", move |root| {
             copy.settle()?;
             if is_noted {
-                copy.notes.complete(root);
+                copy.notes.complete(root, &left);
             }
             copy.notes.save(root);
             for (path, modified) in dates {

@@ -18,6 +18,11 @@ const ATTRIBUTE: &str = "user.selvedge.fetched";
 /// The list's name, in the folder that is fetched into.
 pub const LIST: &[u8] = b".selvedge-fetched";
 
+/// So many leftovers are told apart, which fit in one attribute on ext4. The rest count as the user's.
+const MOST_LEFT: usize = 200;
+const MARK_BYTES: usize = 12;
+const LEFT_BYTES: usize = MOST_LEFT * (MARK_BYTES + 1);
+
 pub struct Notes {
     /// `None` if no list may be kept.
     list: Option<Mutex<List>>,
@@ -31,6 +36,20 @@ struct List {
     unmatched: BTreeSet<String>,
     lines: BTreeSet<String>,
     is_saved: bool,
+}
+
+/// The files and folders of a copy that may be from a fetch, though they have no notes.
+pub struct Unnoted(BTreeSet<String>);
+
+impl Unnoted {
+    pub fn covers(&self, path: &[u8]) -> bool {
+        let folders = (0..path.len()).filter(|&at| path[at] == b'/').map(|at| &path[..=at]);
+        !self.0.is_empty() && folders.chain([path]).any(|it| self.0.contains(&mark(it)))
+    }
+}
+
+fn mark(path: &[u8]) -> String {
+    Hash::of(path).to_string()[..MARK_BYTES].into()
 }
 
 fn line(path: &[u8], content: Hash) -> String {
@@ -98,17 +117,43 @@ impl Notes {
         })
     }
 
-    /// Whether a fetch has gone through the whole folder, and noted all that it could.
-    pub fn are_complete(&self, root: &Folder) -> bool {
-        has_attribute(root, &self.dataset, "all")
-            || self.with_list(|list| list.lines.contains(&self.dataset))
+    /// What lacks notes, once a fetch has gone through the whole folder and noted all that it could.
+    pub fn exceptions(&self, root: &Folder) -> Option<Unnoted> {
+        let is_complete = has_attribute(root, &self.dataset, "all")
+            || self.with_list(|list| list.lines.contains(&self.dataset));
+        is_complete.then(|| {
+            let (name, mut value) = (self.left(), [0; LEFT_BYTES]);
+            let listed = || {
+                let value = |line: &String| Some(line.strip_prefix(&name)?.to_owned());
+                self.with_list(|list| list.lines.iter().find_map(value))
+            };
+            let found = fgetxattr(root, &name, &mut value).ok();
+            let text = found.map(|bytes| String::from_utf8_lossy(&value[..bytes]).into());
+            let text = text.or_else(listed).unwrap_or_default();
+            Unnoted(text.split_whitespace().map(String::from).collect())
+        })
     }
 
-    pub fn complete(&self, root: &Folder) {
-        if !self.are_complete(root) && !set_attribute(root, &self.dataset, "all") {
+    /// Names the root's note of what the first whole fetch has left.
+    fn left(&self) -> String {
+        format!("{} left ", self.dataset)
+    }
+
+    /// The paths that are `left` may be from a fetch that made no notes.
+    pub fn complete(&self, root: &Folder, left: &[Vec<u8>]) {
+        if self.exceptions(root).is_some() {
+            return;
+        }
+        let marks = Vec::from_iter(left.iter().take(MOST_LEFT).map(|it| mark(it))).join(" ");
+        if !left.is_empty() {
+            set_attribute(root, &self.left(), &marks);
+        }
+        if !set_attribute(root, &self.dataset, "all") {
             self.with_list(|list| {
                 if !list.lines.is_empty() {
                     list.lines.insert(self.dataset.clone());
+                    list.lines.retain(|it| !it.starts_with(&self.left()));
+                    list.lines.extend((!left.is_empty()).then(|| self.left() + &marks));
                     list.is_saved = false;
                 }
             })
