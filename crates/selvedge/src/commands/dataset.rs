@@ -37,17 +37,8 @@ enum Action {
         name: String,
         /// The folder
         folder: PathBuf,
-        /// Retire all but the newest N versions, in the same step
-        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-        keep: Option<u64>,
-        /// Publish the folder even if there is no file in or under it
-        // Lets a dataset be empty. Off, since a bare mount point is empty too, and --keep would retire
-        // the real versions for it. Turn it on where a dataset may rightly have nothing. See
-        // journal/bugs/datasets/an-empty-tree-retired-everything.md.
-        #[arg(long)]
-        allow_empty: bool,
         #[command(flatten)]
-        changes: Changes,
+        terms: Terms,
         #[command(flatten)]
         fabric: Fabric,
     },
@@ -64,15 +55,8 @@ enum Action {
         /// Refuse if any of these paths has changed since this version [default: the latest]
         #[arg(long, value_name = "VERSION")]
         base: Option<u64>,
-        /// Retire all but the newest N versions, in the same step
-        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-        keep: Option<u64>,
-        /// Commit even if no file is left
-        // As for `publish`.
-        #[arg(long)]
-        allow_empty: bool,
         #[command(flatten)]
-        changes: Changes,
+        terms: Terms,
         #[command(flatten)]
         fabric: Fabric,
     },
@@ -167,6 +151,28 @@ enum Action {
     },
 }
 
+/// What comes with a new version.
+#[derive(clap::Args)]
+struct Terms {
+    /// Retire all but the newest N versions, in the same step
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    keep: Option<u64>,
+    /// Make the version even if it has no file
+    // Lets a dataset be empty. Off, since a bare mount point is empty too, and --keep would retire
+    // the real versions for it. Turn it on where a dataset may rightly have nothing. See
+    // journal/bugs/datasets/an-empty-tree-retired-everything.md.
+    #[arg(long)]
+    allow_empty: bool,
+    #[command(flatten)]
+    changes: Changes,
+}
+
+impl From<Terms> for Options {
+    fn from(Terms { keep, changes, .. }: Terms) -> Options {
+        Options { keep, settings: changes.into() }
+    }
+}
+
 #[derive(clap::Args)]
 pub(super) struct Changes {
     /// Let anyone read all its versions over HTTP and S3, from now on
@@ -194,13 +200,11 @@ fn address() -> impl TypedValueParser<Value = Reference> {
 
 pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
     match action {
-        Action::Publish { name, folder, keep, allow_empty, changes, fabric } => {
-            let options = Options { keep, settings: changes.into() };
-            fabric.run(async |session| publish(session, &name, &folder, options, allow_empty).await)
+        Action::Publish { name, folder, terms, fabric } => {
+            fabric.run(async |session| publish(session, &name, &folder, terms).await)
         }
-        Action::Commit { name, put, delete, base, keep, allow_empty, changes, fabric } => {
-            let (puts, options) =
-                (puts(&put)?.allow_empty(allow_empty), Options { keep, settings: changes.into() });
+        Action::Commit { name, put, delete, base, terms, fabric } => {
+            let (puts, options) = (puts(&put)?.allow_empty(terms.allow_empty), terms.into());
             let edit = Edit {
                 delete: delete.into_iter().map(OsString::into_vec).collect(),
                 base,
@@ -294,18 +298,12 @@ fn puts(given: &[OsString]) -> Result<Puts> {
     Ok(puts)
 }
 
-async fn publish(
-    session: &Session,
-    name: &str,
-    folder: &Path,
-    options: Options,
-    allow_empty: bool,
-) -> Result<()> {
+async fn publish(session: &Session, name: &str, folder: &Path, terms: Terms) -> Result<()> {
     let bar = output::progress(None);
     let shown = bar.clone();
     let progress = move |bytes| shown.set_position(bytes);
-    let source = OnDisk::open(folder, progress)?.allow_empty(allow_empty);
-    let version = session.client.datasets().publish(name, source, options).await;
+    let source = OnDisk::open(folder, progress)?.allow_empty(terms.allow_empty);
+    let version = session.client.datasets().publish(name, source, terms.into()).await;
     bar.finish_and_clear();
     print_version(session, name, &version?)
 }

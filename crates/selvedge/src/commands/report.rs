@@ -40,30 +40,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
-    let Args {
-        scenario,
-        records,
-        events,
-        clock_error,
-        clock_drift,
-        slowest,
-        clients,
-        fault_lag,
-        json,
-    } = args;
-    let scenario = scenario_file::read(&scenario)?;
     let options = MergeOptions {
-        scenario,
-        records,
-        events,
-        clock_error,
-        clock_drift,
-        slowest,
-        clients,
-        fault_lag,
+        scenario: scenario_file::read(&args.scenario)?,
+        records: args.records,
+        events: args.events,
+        clock_error: args.clock_error,
+        clock_drift: args.clock_drift,
+        slowest: args.slowest,
+        clients: args.clients,
+        fault_lag: args.fault_lag,
     };
     // A workload's records can't cross hosts, so `load` runs none, and the report must say so.
     let count = program.simulator().scripts().len() as u64;
     let workloads = (count > 0).then(|| WorkloadFigures { count, ..Default::default() });
-    scenario_file::print(&Report { workloads, ..selvedge_local::merge(&options)? }, json)
+    scenario_file::print(&Report { workloads, ..selvedge_local::merge(&options)? }, args.json)
 }
