@@ -30,8 +30,7 @@ impl Program {
     /// The stock program, which has the role kind `list`, and those that keep datasets, mirrors,
     /// tokens and rollouts.
     pub fn new() -> Program {
-        let registry = Registry::stock()
-            .with_role::<Catalog>()
+        let registry = Catalog::add_to(Registry::stock())
             .with_role::<Directory>()
             .with_role::<Mirror>()
             .with_role::<Index>()

@@ -26,7 +26,7 @@ use crate::error::NOT_KEPT;
 use alloc::{format, string::String, vec::Vec};
 use former::Batch;
 use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, PROVEN, TAGS, VERSIONS};
-use selvedge_role::{Context, Flow, Result, ensure, reject, role, stored};
+use selvedge_role::{Context, Flow, Registry, Result, ensure, reject, role, stored};
 use selvedge_types::token::Right;
 use selvedge_types::{Duration, Hash, PinId};
 
@@ -95,6 +95,11 @@ impl Catalog {
     /// The catalog that has the dataset `name`.
     pub fn of(name: &str) -> CatalogRef {
         Catalog::at(catalog_of(name))
+    }
+
+    /// Adds the role to `registry`. A generic call would compile it at the caller's level of optimisation.
+    pub fn add_to(registry: Registry) -> Registry {
+        registry.with_role::<Catalog>()
     }
 
     fn is_live(&self, pin: PinId) -> bool {
