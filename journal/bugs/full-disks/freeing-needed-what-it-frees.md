@@ -17,6 +17,8 @@ A role may grow into that reserve, and an earlier release kept none. So there is
 
 A walk still waits for a lost *page*, since dropping the old pin would free what only that page names, and a former holder may yet bring it back. `status` names the version and the cause. Publishing the tree again, retiring that version or `accept-loss` ends the wait.
 
+The expected failure asks that a later version under the same pin be freed meanwhile. That can't be safe: the lost page may name the very same chunks, and nothing else says what it named. What could be had is that later *pins* go on being dropped. The catalog would set the old pins aside with that dataset's versions, and leave a second audit waiting for the page. That was not built. It needs a third pin where only two are promised, and a new ending of audits, whose results are stored.
+
 The calls of a walk that the last release left behind replay and end, and nothing waits for them.
 
 **Tests.** `a_fabric_that_small_folders_and_a_role_have_filled_frees_a_retired_version`, `any_number_of_chunks_moves_to_new_pins_in_room_for_a_tenth_of_their_records`, `a_catalog_gets_the_pin_that_freeing_needs_though_all_are_taken`, and the two in `peer/tests/wire/datasets.rs`.
