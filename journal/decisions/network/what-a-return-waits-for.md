@@ -52,3 +52,5 @@ On a later base, role reads had 2,674; 1,759; 1,029; 613; 342; 544; 184 ms. The 
 
 The same records show where its 12 s go. The first peer had the first view after 5.7 s and the last after 8.3 s, while one process met 4,000 founders, at up to 1,000 dials a second, and gave each the view.
 The view that admits them all was decided at 9.8 s and had spread by 11.5 s, and the roles took the rest. So two thirds of the time is one machine's, and the others wait for it. Nothing was changed.
+
+[A later entry](a-returned-gateways-first-requests.md) traces the first two seconds.

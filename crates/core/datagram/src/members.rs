@@ -112,12 +112,13 @@ impl Members {
         self.tickets.remove(&peer);
     }
 
-    /// Whether `peer` can be expected to have the keys too.
+    /// Whether `peer` can be expected to have the keys too. A process is among the last to learn of its
+    /// own admission.
     pub fn is_mutual(&mut self, now: Time, view: &View, peer: PeerId) -> bool {
         self.catch_up(now);
-        let is_known = |peer| view.member(peer).is_some_and(|it| it.admitted <= self.spread);
+        let is_known = view.member(peer).is_some_and(|it| it.admitted <= self.spread);
         let may_visit = || self.rebuffed_until.get(&peer).is_none_or(|&until| now >= until);
-        (self.me.is_some_and(is_known) || self.bearer.is_some() && may_visit()) && is_known(peer)
+        (self.me.is_some() || self.bearer.is_some() && may_visit()) && is_known
     }
 
     /// The keys that `view` gives for `peer`, if any. Keys make way only for those of later

@@ -53,6 +53,11 @@ impl SlowStart {
         self.sites.iter().any(|&(other, until)| other == site && now < until + self.ramp)
     }
 
+    /// Whether it is still spared everything.
+    pub fn spares_all(&self, now: Time, site: SiteId) -> bool {
+        self.sites.iter().any(|&(other, until)| other == site && now < until)
+    }
+
     /// Whether it is still spared the duty with this number, such as one chunk or one trunk.
     pub fn spares(&self, now: Time, site: SiteId, duty: u64) -> bool {
         let wait = || Rng::new(duty).between(Duration::ZERO, self.ramp);

@@ -7,5 +7,6 @@ mod gates;
 mod guests;
 mod mesh;
 mod nat;
+mod starting;
 mod trunks;
 mod uplinks;
