@@ -201,11 +201,11 @@ impl Session {
     pub(super) fn seal_piece(
         &mut self,
         out: &mut Vec<u8>,
-        is_followed: bool,
+        end: [u8; 2],
         write: impl FnOnce(&mut Vec<u8>),
     ) {
         self.seal_with(out, Lane::Bulk, false, write);
-        out.extend_from_slice(if is_followed { &FOLLOWED } else { &[0; 2] });
+        out.extend_from_slice(&end);
     }
 
     /// The text of a packet that is authentic, and whose number is free.

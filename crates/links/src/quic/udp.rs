@@ -2,7 +2,7 @@
 
 use crate::clock::Stamps;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use selvedge_net::datagram::{FOLLOWED, MARK, QUIET};
+use selvedge_net::datagram::{FOLLOWED, MARK, PILED_UP, QUIET};
 use selvedge_types::net::Lane;
 use socket2::{Domain, SockRef, Socket, Type};
 use std::io::{self, IoSliceMut};
@@ -71,8 +71,14 @@ impl Udp {
             Udp::new(socket.into()).map(Box::new)
         };
         let (followed, quiet) = (Some(beside()?), Some(beside()?));
-        crate::socket::steer(&udp.socket, [Lane::Bulk as u8, MARK], FOLLOWED, QUIET)?;
+        udp.steer()?;
         Ok(Udp { followed, quiet, ..udp })
+    }
+
+    /// With all the room that it asked for, it also sleeps through pieces that are [`PILED_UP`].
+    fn steer(&self) -> io::Result<()> {
+        let ends = [FOLLOWED, if self.room as usize >= BUFFER_BYTES { PILED_UP } else { FOLLOWED }];
+        crate::socket::steer(&self.socket, [Lane::Bulk as u8, MARK], ends, QUIET)
     }
 
     fn new(socket: UdpSocket) -> io::Result<Udp> {
@@ -240,6 +246,23 @@ mod tests {
         let first = Udp::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let second = Udp::listen(first.socket.local_addr().unwrap());
         assert_eq!(second.err().map(|it| it.kind()), Some(io::ErrorKind::AddrInUse));
+    }
+
+    #[test]
+    fn pieces_that_have_piled_up_wake_only_a_process_with_small_sockets() {
+        let [mut to, from] = [(); 2].map(|()| Udp::listen(([127, 0, 0, 1], 0).into()).unwrap());
+        let piece = [&[Lane::Bulk as u8, MARK], &[7; 96][..], &PILED_UP].concat();
+        for (room, expected) in [(BUFFER_BYTES, [0, 1]), (416 << 10, [1, 0])] {
+            to.room = room as u32;
+            to.steer().unwrap();
+            from.send_all((to.socket.local_addr().unwrap(), None), &piece, piece.len());
+            let (mut counts, buffer) = ([0; 2], &mut vec![0; READS * READ_BYTES]);
+            while counts == [0; 2] {
+                to.read(buffer, |_, _, _| counts[0] += 1);
+                to.read_followed(buffer, |_, _, _| counts[1] += 1);
+            }
+            assert_eq!(counts, expected);
+        }
     }
 
     #[test]

@@ -61,8 +61,7 @@ impl Channel {
             let mut frames = Vec::new();
             let mut cutting =
                 long.cutting.take().unwrap_or_else(|| self.begin(cx, &long, &mut frames));
-            let bytes = long.allowance.burst_bytes();
-            let burst = cutting.burst(&mut self.session, self.address, bytes);
+            let burst = cutting.burst(&mut self.session, self.address, long.allowance);
             self.paced_until =
                 cx.now + long.allowance.time_for(burst.packets().len() * burst.weight);
             cx.out.datagrams.push(Datagram { frames, ..burst });

@@ -1,7 +1,7 @@
 //! The sending side: cuts a long datagram as it leaves, in a few bursts.
 
 use super::{Label, OVERHEAD, Shape};
-use crate::Session;
+use crate::{FOLLOWED, PILED_UP, Session};
 use alloc::{vec, vec::Vec};
 use selvedge_line::Allowance;
 use selvedge_line::fec::add_to_parity;
@@ -10,7 +10,7 @@ use selvedge_types::net::{Datagram, SocketAddr};
 
 /// So many of the last packets wake their receiver, if the others can do without two of them.
 const WAKING_PACKETS: u16 = 3;
-/// It is also woken before so much waits for it, which any socket has room for.
+/// It may also be woken before so much waits for it, which any socket has room for.
 const UNREAD_BYTES: usize = 96 << 10;
 
 #[derive(Clone)]
@@ -47,19 +47,25 @@ impl Cutting {
         self.next == self.shape.packets()
     }
 
-    /// Seals the next packets, of about `bytes`. It leaves no sliver for a last burst.
-    pub fn burst(&mut self, session: &mut Session, to: SocketAddr, bytes: usize) -> Datagram {
-        let (shape, weight) = (self.shape, self.weight);
+    /// Seals the next burst of packets. It leaves no sliver for a last one.
+    pub fn burst(&mut self, session: &mut Session, to: SocketAddr, terms: Allowance) -> Datagram {
+        let (shape, weight, bytes) = (self.shape, self.weight, terms.burst_bytes());
         let (left, usual) = (usize::from(shape.packets() - self.next), (bytes / weight).max(2));
         let count = if left <= usual * 3 / 2 { left } else { usual };
         let waking = shape.packets().saturating_sub(WAKING_PACKETS).max(shape.pieces - 1);
         // Where it can, it wakes the receiver at the end of a burst.
         let period = (UNREAD_BYTES / weight / usual).max(1) * usual;
+        let long_period = (terms.paced_bytes() / weight / period).max(1) * period;
         let stride = OVERHEAD + shape.share();
         let mut out = Vec::with_capacity(count * stride);
         for place in self.next..self.next + count as u16 {
-            let is_due = (usize::from(place) + 1).is_multiple_of(period) && count < left;
-            session.seal_piece(&mut out, place < waking && !is_due, |out| {
+            let ends = |period| (usize::from(place) + 1).is_multiple_of(period) && count < left;
+            let end = match ends(period) {
+                _ if place >= waking || ends(long_period) => [0; 2],
+                true => PILED_UP,
+                false => FOLLOWED,
+            };
+            session.seal_piece(&mut out, end, |out| {
                 Label { number: self.number, shape, place }.write(out);
                 self.write_share(place, out);
             });
