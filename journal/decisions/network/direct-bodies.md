@@ -16,6 +16,7 @@ Pieces are as large as the trunk's packets, up to 60,000 bytes. A pair whose bod
 
 **One wake-up.** A peer has two sockets on its port. Nine instructions of classic BPF put a piece that others follow in the one that nothing watches, and the last three packets in the other.
 The mark is a packet's last two bytes, since the kernel may join packets before it chooses the socket. A mark in the header would have hidden a whole body.
+A long body also wakes its receiver on the way, [less often if that has large sockets](../../measurements/wake-ups-packets-and-memory.md#sleeping-through-a-body).
 
 **The gate** is the sender's, for reads and writes alike.
 
