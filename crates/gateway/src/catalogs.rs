@@ -5,17 +5,17 @@
 //! been out of reach of most peers for seconds: it gives what it has [`Served`].
 
 use crate::connections::lock;
-use futures_util::future::join_all;
+use crate::rounds::{Round, Rounds};
+use futures_util::future::{join, join_all};
 use selvedge_dataset::{Dataset, Fabric, Result, Served, Store};
 use selvedge_live::PeerHandle;
-use selvedge_types::operation::{Failure, Operation, Outcome};
+use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, SmolStr, net::Access, op_id::Patron};
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 /// The next question waits so long at most for the last one's answer, since a catalog may be far.
 const PATIENCE: Duration = Duration::from_millis(2);
@@ -31,12 +31,10 @@ const LOOKS: u32 = 3;
 /// A dataset, a number unless it is the latest, and the token that the catalog is to judge.
 type Question = (SmolStr, Option<u64>, Access);
 type Answer = Result<Option<Dataset>>;
-type Reader = (Patron, oneshot::Sender<Answer>);
 
 pub struct Catalogs {
     peer: PeerHandle,
-    /// Who waits for the next sending of each question that has a task.
-    waiting: Mutex<HashMap<Question, Vec<Reader>>>,
+    rounds: Rounds<Question, Answer>,
     /// The peer's, where they are asked.
     runtime: Handle,
     served: Mutex<Served>,
@@ -59,8 +57,8 @@ impl Fabric for Asker {
 
 impl Catalogs {
     pub fn new(peer: PeerHandle) -> Catalogs {
-        let (waiting, served, has_served, is_cut_off) = Default::default();
-        Catalogs { peer, waiting, runtime: Handle::current(), served, has_served, is_cut_off }
+        let (rounds, served, has_served, is_cut_off) = Default::default();
+        Catalogs { peer, rounds, runtime: Handle::current(), served, has_served, is_cut_off }
     }
 
     pub async fn ask(
@@ -69,49 +67,25 @@ impl Catalogs {
         name: &str,
         version: Option<u64>,
     ) -> Answer {
-        let (question, (sender, answer)) =
-            ((SmolStr::new(name), version, access), oneshot::channel());
-        let begin = |question: &Question| {
-            self.runtime.spawn(self.clone().keep_asking(question.clone()));
-            Vec::new()
-        };
-        lock(&self.waiting).entry(question).or_insert_with_key(begin).push((patron, sender));
-        let stopped = || Failure::Refused {
-            cause: "the peer has stopped".into(),
-            retry_after: Duration::ZERO,
-        };
-        answer.await.unwrap_or_else(|_| Err(stopped().into()))
+        let begin = |it: &Question| drop(self.runtime.spawn(self.clone().keep_asking(it.clone())));
+        self.rounds.join((SmolStr::new(name), version, access), patron, begin).await?
     }
 
     async fn keep_asking(self: Arc<Self>, question: Question) {
-        while let Some(readers) = self.take_readers(&question) {
-            let asked = tokio::spawn(self.clone().ask_for(readers, question.clone()));
-            let _ = tokio::time::timeout(PATIENCE, asked).await;
+        while let Some(round) = self.rounds.take(&question) {
+            let readers = round.askers();
+            let asked = tokio::spawn(self.clone().ask_for(round, question.clone()));
+            let next = join(asked, self.rounds.gather(&question, readers));
+            let _ = tokio::time::timeout(PATIENCE, next).await;
         }
     }
 
-    fn take_readers(&self, question: &Question) -> Option<Vec<Reader>> {
-        let mut waiting = lock(&self.waiting);
-        let readers = std::mem::take(waiting.get_mut(question)?);
-        if readers.is_empty() {
-            waiting.remove(question);
-            return None;
-        }
-        Some(readers)
-    }
-
-    async fn ask_for(self: Arc<Self>, readers: Vec<Reader>, (name, version, access): Question) {
-        // One client's flood must get no other client refused.
-        let first = readers[0].0;
-        let peer = match readers.iter().all(|it| it.0 == first) {
-            true => self.peer.for_patron(first),
-            false => self.peer.clone(),
-        };
-        let answer = match self.while_cut_off(&name, version).await {
+    async fn ask_for(self: Arc<Self>, round: Round<Answer>, (name, version, access): Question) {
+        let peer = round.caller(&self.peer).on_behalf(access);
+        round.answer(match self.while_cut_off(&name, version).await {
             Some(dataset) => Ok(Some(dataset)),
-            None => self.ask_catalog(peer.on_behalf(access), &name, version).await,
-        };
-        readers.into_iter().for_each(|(_, reader)| drop(reader.send(answer.clone())));
+            None => self.ask_catalog(peer, &name, version).await,
+        });
     }
 
     async fn ask_catalog(&self, peer: PeerHandle, name: &str, version: Option<u64>) -> Answer {

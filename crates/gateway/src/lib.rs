@@ -15,6 +15,7 @@ mod patron;
 mod public;
 mod questions;
 mod reply;
+mod rounds;
 mod routes;
 mod server;
 mod sharing;
