@@ -6,7 +6,7 @@
 
 use crate::connections::lock;
 use crate::rounds::{Round, Rounds};
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use selvedge_dataset::{Dataset, Fabric, Result, Served, Store};
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::{Operation, Outcome};
@@ -73,10 +73,8 @@ impl Catalogs {
 
     async fn keep_asking(self: Arc<Self>, question: Question) {
         while let Some(round) = self.rounds.take(&question) {
-            let readers = round.askers();
             let asked = tokio::spawn(self.clone().ask_for(round, question.clone()));
-            let next = join(asked, self.rounds.gather(&question, readers));
-            let _ = tokio::time::timeout(PATIENCE, next).await;
+            let _ = tokio::time::timeout(PATIENCE, asked).await;
         }
     }
 

@@ -26,23 +26,16 @@ pub struct Round<A> {
     askers: Vec<oneshot::Sender<A>>,
     /// Their client, unless they have several.
     patron: Option<Patron>,
-    /// Who waits for so many askers.
-    awaited: Option<(usize, oneshot::Sender<()>)>,
 }
 
 impl<A: Clone> Round<A> {
     fn new() -> Round<A> {
-        Round { askers: Vec::new(), patron: None, awaited: None }
+        Round { askers: Vec::new(), patron: None }
     }
 
     fn add(&mut self, patron: Patron, asker: oneshot::Sender<A>) {
         self.patron = Some(patron).filter(|&it| self.askers.is_empty() || self.patron == Some(it));
         self.askers.push(asker);
-        self.awaited.take_if(|it| it.0 <= self.askers.len());
-    }
-
-    pub fn askers(&self) -> usize {
-        self.askers.len()
     }
 
     /// Who is to ask. One client's flood must get no other client refused.
@@ -76,16 +69,6 @@ impl<Q: Eq + Hash, A: Clone> Rounds<Q, A> {
         })
     }
 
-    /// Ends once the next round has so many askers.
-    pub async fn gather(&self, question: &Q, askers: usize) {
-        let (sender, gathered) = oneshot::channel();
-        match lock(&self.0).get_mut(question) {
-            Some(round) if round.askers() < askers => round.awaited = Some((askers, sender)),
-            _ => return,
-        }
-        let _dropped = gathered.await;
-    }
-
     pub fn take(&self, question: &Q) -> Option<Round<A>> {
         let mut all = lock(&self.0);
         let round = std::mem::replace(all.get_mut(question)?, Round::new());
@@ -111,29 +94,15 @@ mod tests {
         assert!((&mut first).now_or_never().is_none() && (&mut second).now_or_never().is_none());
         let round = rounds.take(&()).unwrap();
         assert!((&mut late).now_or_never().is_none());
-        assert_eq!((round.askers(), round.patron), (2, None));
+        assert_eq!((round.askers.len(), round.patron), (2, None));
         round.answer(1);
         assert_eq!((first.await, second.await), (Ok(1), Ok(1)));
         assert!((&mut late).now_or_never().is_none());
         let round = rounds.take(&()).unwrap();
-        assert_eq!((round.askers(), round.patron), (1, Some(Patron(1))));
+        assert_eq!((round.askers.len(), round.patron), (1, Some(Patron(1))));
         drop(round);
         assert!(matches!(late.await, Err(Failure::Refused { .. })));
         assert!(rounds.take(&()).is_none() && lock(&rounds.0).is_empty());
         assert_eq!(begun.get(), 1);
-    }
-
-    #[tokio::test]
-    async fn a_gathering_ends_with_its_last_asker() {
-        let rounds = Rounds::<(), u8>::default();
-        let join = || assert!(rounds.join((), Patron(0), |()| {}).now_or_never().is_none());
-        join();
-        rounds.gather(&(), 1).await;
-        let mut gathered = pin!(rounds.gather(&(), 3));
-        for _ in 0..2 {
-            assert!((&mut gathered).now_or_never().is_none());
-            join();
-        }
-        assert!(gathered.now_or_never().is_some());
     }
 }
