@@ -2,7 +2,9 @@
 
 **How it showed.** [A check](../../reviews/promises-checked-on-6bb6d23d.md) stored 4 MB under a quota of 3 MB, while one holder of three was restarted about once a second.
 
-**The cause.** Only the writer knew [which shares were unpaid](a-missed-share-of-a-quota.md). A large chunk's writer is the holder that spreads it. When that died, the client asked the other holders, which had the chunk by then, and so charged nothing and said nothing.
+There were two causes. The one that was found by reading was not the check's, which [comes last](#a-walks-debts).
+
+**The first cause.** Only the writer knew [which shares were unpaid](a-missed-share-of-a-quota.md). A large chunk's writer is the holder that spreads it. When that died, the client asked the other holders, which had the chunk by then, and so charged nothing and said nothing.
 The same rule failed with no fault at all. A write that met the quota left its chunk on the holders that had credit, repair copied it, and a repeat was acknowledged.
 
 | In a model of real peers | Before | Now |
@@ -38,3 +40,24 @@ A first guess, that one holder's refusal had overtaken the others' charges, was 
 The chunks that are under way when a quota fills stay on disk, unacknowledged, until their pin is dropped. The stock command starts that walk itself.
 
 **Tests.** `a_chunk_counts_in_full_though_the_holder_that_passes_it_on_is_restarted` and `repeats_get_no_chunk_past_a_quota`.
+
+## A walk's debts
+
+The check's case was then run live, with small publications until two had been refused. Bills changed nothing there.
+
+A refusal starts a walk, which carries the versions to a new pin. That must never be refused, so holders charged it as a debt, and told the directory a second later. A holder that lived for less than a second never did.
+The old pin's account then ended, and the new one had two thirds.
+
+Now a holder acknowledges such a write only once the directory has answered, or has failed to. Its bill keeps the write from being charged twice. A resent request finds the bill and does not wait, so a directory that is down or full holds up no freeing.
+To tell the directory at once without waiting would have left a round trip open, in which a small walk does all its work.
+
+| Quota of 3 MB, one holder of three restarted each second | Runs that stored more | The most |
+|---|---|---|
+| Before | 2 of 6 | 3.8 MB |
+| With bills | 2 of 6 | 3.8 MB |
+| With this too | 0 of 12 | 2.8 MB |
+
+A walk's writes for a token now wait for one call to its directory, which those under way share. Its speed was not measured.
+A token that has no quota still pays a second later, so a crash can hide that second from a quota that it is given afterwards.
+
+**Test.** `a_roles_write_for_a_token_counts_in_full_though_a_holder_crashes_right_after_it`.

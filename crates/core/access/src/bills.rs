@@ -32,15 +32,23 @@ impl Bills {
         self.bills.get(&chunk).map(|it| it.open.map_or(1, |(_, shares)| shares))
     }
 
-    /// Notes that `payer` has paid one of so many `shares` here.
-    pub fn on_charged(&mut self, now: Time, chunk: (Hash, PinId), payer: TokenId, shares: u8) {
+    /// Notes that `payer` has paid one of so many `shares` here, and says whether there was room for that.
+    pub fn on_charged(
+        &mut self,
+        now: Time,
+        chunk: (Hash, PinId),
+        payer: TokenId,
+        shares: u8,
+    ) -> bool {
         let open = (shares > 1).then_some((payer, shares));
         let (wait, most) = if open.is_some() { (MEMORY, MOST) } else { (LONG_MEMORY, MOST / 2) };
         self.forget(chunk);
-        if self.bills.len() < most {
+        let has_room = self.bills.len() < most;
+        if has_room {
             self.bills.insert(chunk, Bill { open, due: now + wait });
             self.agenda.insert((now + wait, chunk));
         }
+        has_room
     }
 
     /// Notes that the other shares are paid too.
@@ -53,7 +61,7 @@ impl Bills {
     /// Notes that the holder's own repeat has failed. It tries again while it `keeps` the chunk.
     pub fn on_failure(&mut self, now: Time, chunk: (Hash, PinId), keeps: bool) {
         match self.bills.get(&chunk).and_then(|it| it.open) {
-            Some((payer, shares)) if keeps => self.on_charged(now, chunk, payer, shares),
+            Some((payer, shares)) if keeps => _ = self.on_charged(now, chunk, payer, shares),
             Some(_) => self.forget(chunk),
             None => {}
         }

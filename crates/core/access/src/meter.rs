@@ -101,6 +101,26 @@ impl<T> Meter<T> {
         self.purse(now, id).add(costs.into_iter().map(|(it, bytes)| (it, -bytes)));
     }
 
+    /// Says whether it keeps the `request`, as [`pay`](Self::pay) would, until the directory has been
+    /// told of the token's debts.
+    pub fn awaits_count(
+        &mut self,
+        now: Time,
+        id: TokenId,
+        request: impl FnOnce() -> (T, usize),
+    ) -> bool {
+        let has_room = self.waiting_bytes < MOST_WAITING_BYTES;
+        let purse = self.purse(now, id);
+        let waits = has_room && purse.credit.values().any(|&it| it < 0);
+        if waits {
+            let (request, bytes) = request();
+            purse.waiting.push(Waiting { request, bytes });
+            purse.due = now;
+            (self.due, self.waiting_bytes) = (now, self.waiting_bytes + bytes);
+        }
+        waits
+    }
+
     /// Says whether `costs` have been paid. If not, it keeps the `request`, which takes so many
     /// bytes, until [`on_answer`](Self::on_answer) gives it back to be tried again.
     pub fn pay(

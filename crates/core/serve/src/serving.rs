@@ -203,22 +203,28 @@ impl Serving {
             None => store.chunks.store().check_pin(cx, &hash, &pin.into())?,
             Some(_) => {}
         }
-        let (payer, bills) = (store.payer(caller), &store.meter.bills);
-        let mut shares = payer.filter(|_| fence.is_none()).and_then(|_| bills.shares((hash, pin)));
+        let payer = store.payer(caller);
+        let mut shares = payer.and_then(|_| store.meter.bills.shares((hash, pin)));
         if let Some(payer) = payer.filter(|_| shares.is_none_or(|it| it > 1 && unpaid.is_some())) {
             let (costs, of) = store.cost_of_put(cx, &hash, pin, body.as_ref(), unpaid);
             shares = (!costs.is_empty()).then_some(if unpaid.is_some() { 1 } else { of });
-            let kind =
-                RequestKind::Put { hash, pin, fence: None, has_body: body.is_some(), unpaid };
-            // A catalog must be able to carry what a token has published.
+            let request = || {
+                let (fence, has_body) = (fence.clone(), body.is_some());
+                let kind = RequestKind::Put { hash, pin, fence, has_body, unpaid };
+                (kind, body.clone().unwrap_or_default())
+            };
+            // A catalog must be able to carry what a token has published, so that is never refused.
             if fence.is_some() {
                 store.meter.charge(cx.now, payer, costs);
-            } else if !store
-                .pay(cx, (caller, payer), costs, || (kind, body.clone().unwrap_or_default()))
-            {
+            } else if !store.pay(cx, (caller, payer), costs, request) {
                 return Ok(());
-            } else if let Some(shares) = shares {
-                store.meter.bills.on_charged(cx.now, (hash, pin), payer, shares);
+            }
+            let bills = &mut store.meter.bills;
+            let has_bill =
+                shares.is_some_and(|it| bills.on_charged(cx.now, (hash, pin), payer, it));
+            // A crash would lose the debt. The bill keeps the request from being charged again.
+            if has_bill && fence.is_some() && store.awaits_count(cx, (caller, payer), request) {
+                return Ok(());
             }
         }
         // The writer waits to hear this from every holder, but for the disks of only a quorum.

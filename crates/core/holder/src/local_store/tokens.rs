@@ -62,16 +62,28 @@ impl LocalStore {
             self.meter.charge(cx.now, payer, costs);
             return true;
         }
-        let unpaid = || {
-            let (kind, body) = request();
-            let args = match &kind {
-                RequestKind::Call { invocation, .. } => invocation.args.len(),
-                _ => 0,
-            };
-            let bytes = REQUEST_BYTES + args + body.len();
-            ((caller, kind, body), bytes)
-        };
-        let paid = self.meter.pay(cx.now, payer, costs, unpaid);
+        let paid = self.meter.pay(cx.now, payer, costs, || unpaid(caller, request()));
         paid.map_err(|refusal| caller.refuse(cx, ViewVersion(0), refusal)) == Ok(true)
     }
+
+    /// Says whether the `request`, for which `payer` has been charged, will be made again once the
+    /// token's directory has answered, or has failed to.
+    pub fn awaits_count(
+        &mut self,
+        cx: &Cx,
+        (caller, payer): (Caller, TokenId),
+        request: impl FnOnce() -> (RequestKind, Bytes),
+    ) -> bool {
+        self.meter.awaits_count(cx.now, payer, || unpaid(caller, request()))
+    }
+}
+
+/// A request as it waits, and the bytes that it takes.
+fn unpaid(caller: Caller, (kind, body): (RequestKind, Bytes)) -> (Unpaid, usize) {
+    let args = match &kind {
+        RequestKind::Call { invocation, .. } => invocation.args.len(),
+        _ => 0,
+    };
+    let bytes = REQUEST_BYTES + args + body.len();
+    ((caller, kind, body), bytes)
 }

@@ -301,6 +301,27 @@ fn a_chunk_counts_in_full_though_the_holder_that_passes_it_on_is_restarted() {
     }
 }
 
+/// As a catalog does when it carries a version to a new pin. That is charged even past the quota.
+#[test]
+fn a_roles_write_for_a_token_counts_in_full_though_a_holder_crashes_right_after_it() {
+    let fabric = &mut running(11);
+    let token = create(fabric, "t", None);
+    let pin = ADMIN.call(fabric, Book::at("own-1").pin()).unwrap();
+    let bytes = Bytes::from(vec![7; 2 * QUOTA as usize]);
+    let hash = Hash::of(&bytes);
+    let earlier = ADMIN.call(fabric, Book::at("own-2").pin()).unwrap();
+    ADMIN.run(fabric, Operation::put(bytes, earlier)).unwrap();
+    fabric.wait(1);
+    let holder = view(fabric).slot(hash.slot(view(fabric).slot_count())).holders[0].0 as usize;
+    let fence =
+        Fence { role: RoleId::new("list", "own-1").unwrap(), generation: Generation(1 << 40) };
+    let keep = Operation::Keep { hash, pin, fence: Some(fence) };
+    assert_eq!(User(token, Some(holder)).run(fabric, keep), Ok(Done::Stored(hash)));
+    fabric.start(holder);
+    fabric.wait(30);
+    assert_eq!(counted(fabric) * 100 / (2 * QUOTA), 100);
+}
+
 #[test]
 fn repeats_get_no_chunk_past_a_quota() {
     let fabric = &mut running(10);

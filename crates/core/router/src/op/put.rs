@@ -124,7 +124,7 @@ impl Put {
 
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
-        if self.bill.has_begun() && self.fence.is_none() {
+        if self.bill.has_begun() {
             self.bill.close(run, self.request(false, Some((0, 1))));
         }
         let stored = |peer| run.acked(peer, config.epoch).is_some();
