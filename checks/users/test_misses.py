@@ -272,22 +272,83 @@ def test_no_byte_of_a_file_that_is_taken_down_comes_by_another_path(
         assert read.result()[0] == 410
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_known_issue_a_mirror_whose_version_is_retired_goes_on(
+@pytest.mark.parametrize("is_public", [True, False])
+def test_a_mirror_whose_version_is_retired_goes_on_with_the_access_that_it_had(
+    fabric: Fabric, origin: Slow, is_public: bool
+) -> None:
+    add(fabric, origin.url)
+    if not is_public:
+        ask(fabric, "dataset", "set", "obs", "--private")
+    datasets = Client([fabric.url(1)], fabric.token).datasets
+
+    def retire() -> None:
+        ask(fabric, "dataset", "retire", f"obs@{next(datasets.list())['version']}")
+
+    for _ in range(2):
+        retire()
+        with ThreadPoolExecutor(10) as pool:
+            statuses = set(pool.map(lambda it: get(fabric, "000", it % 5)[0], range(10)))
+        assert statuses == {200 if is_public else 401}
+        retire()
+        assert b"".join(datasets.read("obs/000")) == origin.files["000"]
+    ask(fabric, "mirror", "remove", "obs")
+    retire()
+    assert get(fabric, "000", Authorization=f"Bearer {fabric.token}")[0] == 410
+    add(fabric, origin.url, "--max-size=1GB")
+    assert get(fabric, "000")[0] == 401
+
+
+def test_a_folder_that_has_become_a_file_is_fetched_and_the_reverse(
     fabric: Fabric, origin: Slow
 ) -> None:
     add(fabric, origin.url)
-    ask(fabric, "dataset", "retire", "obs@1")
-    assert get(fabric, "000", Authorization=f"Bearer {fabric.token}")[0] == 200
+    old = "d"
+    origin.files[old] = b"inner"
+    for new in ["d/e", "d", "d/e/f", "d/e"]:
+        assert get(fabric, old) == (200, b"inner")
+        origin.files[new] = origin.files.pop(old)
+        ask(fabric, "mirror", "sync", "obs")
+        assert get(fabric, new) == (200, b"inner")
+        assert get(fabric, old)[0] != 200
+        assert mirrored(fabric) == {new: b"inner"}
+        old = new
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_known_issue_a_folder_that_has_become_a_file_is_fetched(
-    fabric: Fabric, origin: Slow
+def test_a_file_that_nginx_has_made_a_folder_is_served_no_more(
+    fabric: Fabric, tmp_path: Path
 ) -> None:
-    add(fabric, origin.url)
-    origin.files["d/e"] = b"inner"
-    get(fabric, "d/e")
-    origin.files["d"] = origin.files.pop("d/e")
+    write(root := tmp_path / "origin", {"d": b"outer"})
+    with nginx(root) as url:
+        add(fabric, url)
+        assert get(fabric, "d") == (200, b"outer")
+        (root / "d").unlink()
+        write(root, {"d/e": b"inner"})
+        ask(fabric, "mirror", "sync", "obs")
+        assert get(fabric, "d/", Accept="application/json")[0] == 400
+        system = SelvedgeFileSystem(folder=fabric.folder)
+        assert (system.info("obs/d")["type"], mirrored(fabric)) == ("directory", {})
+        assert system.cat_file("obs/d/e") == b"inner"
+        assert ask(fabric, "mirror", "list")["mirrors"][0]["last_error"] is None
     ask(fabric, "mirror", "sync", "obs")
-    assert get(fabric, "d") == (200, b"inner")
+    assert SelvedgeFileSystem(folder=fabric.folder).ls("obs/d", detail=False) == ["obs/d/e"]
+
+
+def test_a_file_that_makes_room_spares_the_folder_that_has_taken_its_path(
+    fabric: Fabric, origin: Slow
+) -> None:
+    add(fabric, origin.url, "--max-size=11000", "--public")
+    origin.files["d"] = bytes(5000)
+    assert get(fabric, "d")[0] == 200
+    origin.files["d/e"] = origin.files.pop("d")
+    assert [get(fabric, it)[0] for it in ["d/e", "000"]] == [200, 200]
+    assert mirrored(fabric).keys() == {"d/e", "000"}
+
+
+def test_files_are_checked_after_somebody_else_has_committed(fabric: Fabric, origin: Slow) -> None:
+    add(fabric, origin.url)
+    assert [get(fabric, it)[0] for it in ["000", "001"]] == [200, 200]
+    number = ask(fabric, "dataset", "commit", "obs", "--delete=001")["version"]
+    assert POOL.request("GET", f"{fabric.url(0)}/d/obs/{number}/002").status == 400
+    origin.files["000"] = b"new"
+    ask(fabric, "mirror", "sync", "obs")
+    assert get(fabric, "000") == (200, b"new")

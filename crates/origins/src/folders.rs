@@ -87,7 +87,7 @@ impl Server for Folders {
         let url = self.url(path);
         match self.requests.send(method, &url).await? {
             Some(it) if it.url().path().ends_with('/') => {
-                Err(fault(&url, "it is listed as a file, and leads to a folder"))
+                Err(fault(&url, crate::requests::LEADS_TO_FOLDER))
             }
             answer => Ok(answer.map(|it| (it.validator(), it))),
         }

@@ -2,6 +2,7 @@
 
 use crate::addresses::{self, PublicNames};
 use futures_util::{TryStreamExt, stream};
+use percent_encoding::percent_decode_str;
 use reqwest::header::{
     CONTENT_ENCODING, CONTENT_LENGTH, DATE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER,
 };
@@ -21,6 +22,7 @@ const SILENCE: Duration = Duration::from_secs(30);
 const LONGEST_QUIET: Duration = Duration::from_secs(24 * 3600);
 /// A listing is read whole.
 const LISTING_BYTES: usize = 64 << 20;
+pub const LEADS_TO_FOLDER: &str = "it is listed as a file, and leads to a folder";
 
 /// What a peer knows of the hosts that its mirrors name.
 #[derive(Default)]
@@ -76,6 +78,14 @@ pub fn fault(url: &Url, why: impl std::fmt::Display) -> Fault {
     Fault::new(format!("{}: {why}", &url[..url::Position::AfterPath]))
 }
 
+/// Whether redirects have led to a folder of the same name, and not to a page for logging in.
+fn has_added_slash(asked: &Url, led: &Url) -> bool {
+    let leaf =
+        |path: &str| path.rsplit('/').next().map(|it| Vec::from_iter(percent_decode_str(it)));
+    !asked.path().ends_with('/')
+        && led.path().strip_suffix('/').and_then(leaf) == leaf(asked.path())
+}
+
 fn root_cause(error: reqwest::Error) -> String {
     let error = error.without_url();
     let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
@@ -124,8 +134,12 @@ impl Requests {
         let response = request.send().await.map_err(|it| fault(url, root_cause(it)))?;
         let answer = Answer { response, _turns: turns };
         match answer.response.status() {
-            StatusCode::OK => Ok(Some(answer)),
             StatusCode::NOT_FOUND | StatusCode::GONE => Ok(None),
+            // A server that lists no folders forbids them.
+            StatusCode::OK | StatusCode::FORBIDDEN if has_added_slash(url, answer.url()) => {
+                Err(Fault { is_folder: true, ..fault(url, LEADS_TO_FOLDER) })
+            }
+            StatusCode::OK => Ok(Some(answer)),
             status => {
                 Err(Fault { retry_after_ms: host.quiet_ms(answer.pause()), ..fault(url, status) })
             }

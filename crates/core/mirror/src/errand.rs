@@ -105,6 +105,7 @@ pub(crate) enum Ending {
     Same,
     Fetched(Foreign<Entry>),
     Absent,
+    Folder,
     Banned,
     Failed(Fault),
 }
@@ -246,12 +247,14 @@ impl Order {
             }
             Ok(Ending::Fetched(Foreign(entry_at(path, modified, kind).1)))
         };
-        let ending = fetch.await.unwrap_or_else(Ending::Failed);
+        let failed = |it: Fault| if it.is_folder { Ending::Folder } else { Ending::Failed(it) };
+        let ending = fetch.await.unwrap_or_else(failed);
         report.note(|it| it.ending = Some(ending));
     }
 }
 
 /// Files to put into a tree, and to take out. Paths are as in a URL, and no put lies under another.
+/// A put replaces whatever is in its way, and a deletion spares a folder that has taken its path.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Debug)]
 pub struct Changes {
@@ -271,6 +274,17 @@ impl Changes {
         let decode = |it: &String| Vec::from_iter(percent_decode_str(it));
         let mut puts = Vec::from_iter(self.puts.iter().map(|it| (decode(&it.0), it.1.0.clone())));
         puts.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        let delete = Vec::from_iter(self.delete.iter().map(decode));
+        let is_file = |it: &Kind| !matches!(it, Kind::Folder(_));
+        let paths = delete.iter().chain(puts.iter().map(|it| &it.0));
+        let files =
+            try_join_all(paths.map(|it| first_on(datasets, self.root, it, is_file))).await?;
+        // It is the file itself for a deletion, and one above it for a put.
+        let (deleted, displaced) = files.split_at(delete.len());
+        let deleted = deleted.iter().zip(&delete).filter(|it| it.0.as_ref() == Some(it.1));
+        let displaced = displaced.iter().zip(&puts).filter(|it| it.0.as_ref() != Some(&it.1.0));
+        let delete = deleted.map(|it| it.0).chain(displaced.map(|it| it.0));
+        let delete = Vec::from_iter(delete.flatten().cloned());
         let (mut tree, mut pages) = (TreeBuilder::new(cuts), Chunks::default());
         for (path, Entry { modified, kind, .. }) in puts {
             let (above, entry) = entry_at(&path, modified, kind);
@@ -278,12 +292,13 @@ impl Changes {
         }
         let puts = tree.finish(&mut pages)?;
         let stored = pages.store(datasets, self.pin).await?;
-        let delete = Vec::from_iter(self.delete.iter().map(decode));
         let (root, laid) = datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
         let above =
             delete.iter().map(|it| &it[..it.iter().rposition(|&it| it == b'/').unwrap_or(0)]);
         let above = Vec::from_iter(BTreeSet::from_iter(above));
-        let empty = try_join_all(above.into_iter().map(|it| emptied(datasets, root, it))).await?;
+        let is_empty = |it: &Kind| matches!(it, Kind::Folder(it) if it.totals.files == 0);
+        let empty = above.into_iter().map(|it| first_on(datasets, Some(root), it, is_empty));
+        let empty = try_join_all(empty).await?;
         let empty = Vec::from_iter(empty.into_iter().flatten());
         if empty.is_empty() {
             return Ok((root, stored + laid));
@@ -297,17 +312,18 @@ impl Changes {
     }
 }
 
-/// The first folder on the way to `path` that has no file.
-async fn emptied<S: Fabric>(
+/// The path of the first entry on the way to `path` that is sought.
+async fn first_on<S: Fabric>(
     datasets: &Datasets<S>,
-    mut folder: Node,
+    root: Option<Node>,
     path: &[u8],
+    is_sought: impl Fn(&Kind) -> bool,
 ) -> Result<Option<Vec<u8>>, Error> {
-    let mut above = Vec::new();
+    let (mut above, Some(mut folder)) = (Vec::new(), root) else { return Ok(None) };
     for name in path.split(|&it| it == b'/') {
         above = selvedge_dataset::join(&above, name);
         match datasets.child(folder, name).await?.map(|it| it.kind) {
-            Some(Kind::Folder(inner)) if inner.totals.files == 0 => return Ok(Some(above)),
+            Some(kind) if is_sought(&kind) => return Ok(Some(above)),
             Some(Kind::Folder(inner)) => folder = inner,
             _ => break,
         }

@@ -30,7 +30,7 @@ pub use errand::{Changes, Edition, Errand, Note, Order, Report, Terms};
 pub use index::{Index, IndexRef};
 pub use job::Progress;
 pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
-pub use reader::{Found, Reader, has_made, is_partial};
+pub use reader::{Found, Reader, is_partial, reopen};
 pub use role::{Mirror, MirrorRef, Plan, Status};
 pub use slice::{Slice, Sliced};
 pub use stock::{Held, Standing, Stretch};

@@ -43,12 +43,15 @@ pub struct Fault {
     pub cause: String,
     /// How long the origin wants to be left alone.
     pub retry_after_ms: u64,
+    /// Whether it says that a folder has the path of the file that was asked for.
+    #[serde(default)]
+    pub is_folder: bool,
 }
 
 impl Fault {
     /// One with no such wish.
     pub fn new(cause: impl Into<String>) -> Fault {
-        Fault { cause: cause.into(), retry_after_ms: 0 }
+        Fault { cause: cause.into(), retry_after_ms: 0, is_folder: false }
     }
 }
 

@@ -11,7 +11,6 @@ use core::ops::Range;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use selvedge_dataset::{Dataset, Datasets, Entry, Error, Fabric, Kind, Result, Store, escape};
-use selvedge_role::Role;
 use selvedge_types::file::{self, ChunkList, Part};
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration};
@@ -43,22 +42,56 @@ pub enum Found {
     Kept(Dataset, Entry),
     /// It is being fetched.
     Coming(Edition),
+    /// The origin has a folder, or the dataset does and the origin gives no file.
+    Folder,
     /// The origin says that there is none.
     Absent,
     /// The origin has given no answer, and the dataset has no copy.
     Failed(Fault),
 }
 
-/// Whether a mirror has made this version. If none has, only a path that it lacks may be fetched.
-pub fn has_made(dataset: &Dataset) -> bool {
-    let role = dataset.version.publisher.as_ref().and_then(|it| it.name().strip_prefix("role:"));
-    role.and_then(|it| it.split_once('/')).is_some_and(|it| it.0 == Mirror::KIND)
+async fn fetches_on_miss(role: &impl Fabric, name: &str) -> Result<bool> {
+    match role.call(Mirror::at(name).status()).await {
+        Err(Error::Fabric(Failure::NoSuchKind(_))) => Ok(false),
+        status => Ok(status?.is_some_and(|it| it.held.is_some())),
+    }
 }
 
 /// Whether a version is one of a mirror that fetches on a miss.
 pub async fn is_partial(role: &impl Fabric, dataset: &Dataset) -> Result<bool> {
-    let status = || role.call(Mirror::at(&dataset.name).status());
-    Ok(has_made(dataset) && status().await?.is_some_and(|it| it.held.is_some()))
+    Ok(dataset.is_mirrored && fetches_on_miss(role, &dataset.name).await?)
+}
+
+/// Has such a mirror make an empty version, if all have been retired. Says whether it is one, and
+/// has a version now.
+pub async fn reopen<S: Fabric>(
+    datasets: &Datasets<S>,
+    role: &impl Fabric,
+    name: &str,
+) -> Result<bool> {
+    let latest = || datasets.resolve(name, None);
+    let first = latest().await;
+    if !matches!(first, Err(Error::Retired(_))) {
+        // Another reader may have had it made.
+        return Ok(first.is_ok_and(|it| it.is_mirrored));
+    } else if !fetches_on_miss(role, name).await? {
+        return Ok(false);
+    }
+    role.call(Mirror::at(name).sync(false)).await?;
+    let mut waited = Duration::ZERO;
+    while waited < CHECK {
+        waited += pause(role, waited).await;
+        if latest().await.is_ok() {
+            return Ok(true);
+        }
+    }
+    Err(busy("the mirror has yet to make a version"))
+}
+
+async fn pause(fabric: &impl Fabric, waited: Duration) -> Duration {
+    let span = (waited / 4).clamp(SOONEST, LATEST);
+    fabric.sleep(span).await;
+    span
 }
 
 fn busy(cause: &str) -> Error {
@@ -66,24 +99,28 @@ fn busy(cause: &str) -> Error {
 }
 
 impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
-    async fn kept(&self) -> Result<Option<(Dataset, Entry)>> {
-        let mut dataset = self.datasets.resolve(&self.name, None).await?;
+    /// The file or folder that the latest version has there.
+    pub async fn kept(&self) -> Result<Option<(Dataset, Entry)>> {
+        let mut broken = None;
         loop {
+            let dataset = match self.datasets.resolve(&self.name, None).await {
+                Err(Error::Retired(_)) => return Ok(None),
+                latest => latest?,
+            };
+            let number = Some(dataset.version.number);
             match self.datasets.find(&dataset.version, &self.path).await {
-                Err(Error::Broken(cause)) => {
-                    dataset =
-                        self.datasets.successor(&dataset).await?.ok_or(Error::Broken(cause))?;
-                }
+                // Its pages may have been freed for a later version.
+                Err(Error::Broken(_)) if broken != number => broken = number,
                 found => {
-                    let file = found?.filter(|it| matches!(it.kind, Kind::File(_)));
-                    return Ok(file.map(|it| (dataset, it)));
+                    let is_kept = |it: &Entry| matches!(it.kind, Kind::File(_) | Kind::Folder(_));
+                    return Ok(found?.filter(is_kept).map(|it| (dataset, it)));
                 }
             }
         }
     }
 
     /// Has the file fetched or checked if that is due, and gives `None` if there is no such mirror.
-    /// `kept` is what the dataset has. Unless it `streams`, it waits until the file is whole.
+    /// `kept` is the file or folder that the dataset has. Unless it `streams`, it waits until the file is whole.
     pub async fn open(
         &self,
         mut kept: Option<(Dataset, Entry)>,
@@ -94,7 +131,10 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
         let (mirror, path) =
             (Mirror::at(&self.name), escape(if is_legal { &self.path } else { b"" }));
         let (mut first, mut read_at, mut wishes, mut waited) = (None, None, 0, Duration::ZERO);
-        let found = |(dataset, entry)| Found::Kept(dataset, entry);
+        let found = |(dataset, entry): (_, Entry)| match entry.kind {
+            Kind::Folder(_) => Found::Folder,
+            _ => Found::Kept(dataset, entry),
+        };
         loop {
             let standing = match self.role.call(mirror.standing(path.clone())).await {
                 Ok(Some(_)) if !is_legal => {
@@ -120,6 +160,7 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 return Ok(Some(match (kept, standing.word) {
                     (Some(kept), _) => found(kept),
                     (None, Word::Absent) => Found::Absent,
+                    (None, Word::Folder) => Found::Folder,
                     (None, Word::Answered) => unreachable!("such a file is fetched"),
                     (None, Word::Failed(fault)) => Found::Failed(fault),
                     (None, Word::Banned) => {
@@ -131,7 +172,10 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 if let Some(kept) = kept.take_if(|_| is_late) {
                     return Ok(Some(found(kept)));
                 }
-                waited += self.pause(waited).await;
+                match self.wait(waited).await {
+                    Ok(span) => waited += span,
+                    Err(error) => return kept.map(|it| Some(found(it))).ok_or(error),
+                }
             } else {
                 wishes += 1;
                 let wished = match wishes {
@@ -148,10 +192,14 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
         }
     }
 
-    async fn pause(&self, waited: Duration) -> Duration {
-        let span = (waited / 4).clamp(SOONEST, LATEST);
-        self.role.sleep(span).await;
-        span
+    /// No fetch ends while the catalog is away, so a reader that has waited for long fails then.
+    async fn wait(&self, waited: Duration) -> Result<Duration> {
+        if waited >= CHECK
+            && let Err(error @ Error::Fabric(_)) = self.datasets.resolve(&self.name, None).await
+        {
+            return Err(error);
+        }
+        Ok(pause(&self.role, waited).await)
     }
 
     /// The bytes `range` of a file that is coming, with at most `window` pieces under way.
@@ -214,7 +262,7 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                     _ => Err(Error::Retired(changed.into()))?,
                 }
             }
-            waited += self.pause(waited).await;
+            waited += self.wait(waited).await?;
         }
     }
 }

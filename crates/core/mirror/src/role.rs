@@ -165,6 +165,23 @@ impl Mirror {
         self.plan.as_ref().map_or(0, |it| it.every_ms)
     }
 
+    pub(crate) fn note_error(&mut self, cx: &Context, fault: &Fault) {
+        self.error = Some((cx.now_ms(), format!("{:.2000}", fault.cause)));
+    }
+
+    /// Notes that the pass `begun` has led to a version.
+    pub(crate) fn note_success(&mut self, cx: &Context, number: u64, begun: u64) {
+        (self.success, self.succeeded) = (Some((cx.now_ms(), number)), begun);
+        (self.error, self.faults) = (None, 0);
+        self.plan.iter_mut().for_each(|it| it.settings = Settings::default());
+    }
+
+    /// Adds what all its commits say. A retirement between two of them changes no access.
+    pub(crate) fn sign(&self, commit: Commit) -> Commit {
+        let settings = self.plan.as_ref().map(|it| it.settings).unwrap_or_default();
+        Commit { settings, is_mirrored: true, keeps_access: self.success.is_some(), ..commit }
+    }
+
     fn on_fault(&mut self, cx: &mut Context, fault: Fault) -> Duration {
         let now = cx.now_ms();
         let wait = (FIRST_RETRY_MS << self.faults.min(32)).min(LAST_RETRY_MS).min(self.period());
@@ -172,7 +189,7 @@ impl Mirror {
         self.may_shrink &= self.faults < Status::GRAVE;
         self.pause_ms = fault.retry_after_ms.min(PATIENCE_MS);
         self.quiet_ms = now + self.pause_ms;
-        self.error = Some((now, format!("{:.2000}", fault.cause)));
+        self.note_error(cx, &fault);
         if !self.job.as_ref().is_some_and(Job::has_work) && self.faults > 8
             || now > self.moved_ms + PATIENCE_MS
         {
@@ -186,12 +203,12 @@ impl Mirror {
         let (job, plan) = self.job.as_mut().zip(self.plan.as_ref())?;
         let passes = job.progress.passes;
         let next = job.take(plan, sliced, self.may_shrink);
-        let (has_passed, settings) = (job.progress.passes > passes, plan.settings);
+        let has_passed = job.progress.passes > passes;
         if matches!(next, Next::Slice(_) | Next::Commit(_) | Next::Retry(_, true)) {
             (self.faults, self.moved_ms) = (0, cx.now_ms());
         }
         let wait = match next {
-            Next::Commit(commit) => return Some(Commit { settings, ..*commit }),
+            Next::Commit(commit) => return Some(self.sign(*commit)),
             Next::Slice(wait) => wait,
             Next::Retry(fault, _) => self.on_fault(cx, fault),
             Next::GiveUp(fault, ruin) => self.give_up(cx, fault, ruin),
@@ -227,10 +244,9 @@ impl Mirror {
             Ok(number) => {
                 self.job = None;
                 self.drop_job(cx);
-                (self.success, self.succeeded) = (Some((cx.now_ms(), number)), self.begun);
-                (self.error, self.holes) = (None, 0);
+                self.note_success(cx, number, self.begun);
+                self.holes = 0;
                 self.may_shrink &= self.is_asked;
-                self.plan.iter_mut().for_each(|it| it.settings = Settings::default());
                 self.until_next_run(cx)
             }
             Err(error) => {

@@ -6,9 +6,9 @@
 use crate::errand::{Changes, Edition, Ending, Errand, Order, Report, Terms};
 use crate::{FETCHES, Fault, Mirror, Plan};
 use alloc::string::{String, ToString};
-use alloc::{format, vec::Vec};
+use alloc::vec::Vec;
 use selvedge_dataset::catalog::{Commit, Draft, Edited, LEASE};
-use selvedge_dataset::{Catalog, Node, Settings};
+use selvedge_dataset::{Catalog, Node};
 use selvedge_role::{Context, Flow, Map, Result, stored};
 use selvedge_types::{Duration, Hash};
 
@@ -52,6 +52,8 @@ pub enum Word {
     Answered,
     /// That it has none.
     Absent,
+    /// That it has a folder.
+    Folder,
     /// What it has is taken down.
     Banned,
     /// Nothing.
@@ -144,7 +146,6 @@ struct Batch {
     evicted: Vec<String>,
     added: u64,
     keep: u64,
-    settings: Settings,
 }
 
 fn key_of(path: &str) -> Hash {
@@ -257,6 +258,7 @@ impl Stock {
             Ending::Same => (fetch.had, Word::Answered, every_ms),
             Ending::Fetched(_) => (edition_of(ending), Word::Answered, every_ms),
             Ending::Absent => (None, Word::Absent, every_ms.min(ABSENT_MS)),
+            Ending::Folder => (None, Word::Folder, every_ms.min(ABSENT_MS)),
             Ending::Banned => (None, Word::Banned, every_ms),
             Ending::Failed(it) => {
                 (fetch.had, Word::Failed(it.clone()), it.retry_after_ms.max(FAILED_MS))
@@ -353,12 +355,14 @@ impl Stock {
         fetch.report = report;
         ORDERS.insert(cx, &id, &fetch);
         Ok(match fetch.report.ending {
-            Some(Ending::Absent | Ending::Banned) if fetch.had.is_none() => fetch.report.ending,
-            Some(Ending::Fetched(_) | Ending::Absent | Ending::Banned) => {
+            None | Some(Ending::Same | Ending::Failed(_)) => fetch.report.ending,
+            Some(Ending::Absent | Ending::Folder | Ending::Banned) if fetch.had.is_none() => {
+                fetch.report.ending
+            }
+            Some(_) => {
                 self.is_asked = true;
                 None
             }
-            other => other,
         })
     }
 
@@ -403,10 +407,10 @@ impl Mirror {
     }
 
     fn end_fetch(&mut self, cx: &mut Context, id: u64, ending: &Ending) -> Result {
-        self.error = match ending {
-            Ending::Failed(fault) => Some((cx.now_ms(), format!("{:.2000}", fault.cause))),
-            _ => None,
-        };
+        match ending {
+            Ending::Failed(fault) => self.note_error(cx, fault),
+            _ => self.error = None,
+        }
         let every_ms = self.period();
         self.stock.end(cx, id, ending, every_ms)?;
         // A batch's own files make no room for each other, and an adopted one has had no commit.
@@ -431,16 +435,14 @@ impl Mirror {
                     self.end_fetch(cx, *id, ending)?;
                 }
                 if self.epoch == batch.epoch {
-                    (self.success, self.succeeded) = (Some((cx.now_ms(), number)), batch.begun);
-                    (self.error, self.faults) = (None, 0);
-                    self.plan.iter_mut().for_each(|it| it.settings = Settings::default());
+                    self.note_success(cx, number, batch.begun);
                 }
             }
             Err(fault) if self.epoch == batch.epoch => {
                 self.faults = self.faults.saturating_add(1);
                 if self.faults >= COMMITS {
                     wait = Duration::from_millis(FAILED_MS);
-                    self.error = Some((cx.now_ms(), format!("{:.2000}", fault.cause)));
+                    self.note_error(cx, &fault);
                     for (id, ..) in &batch.fetches {
                         self.end_fetch(cx, *id, &Ending::Failed(fault.clone()))?;
                     }
@@ -510,9 +512,9 @@ pub(crate) async fn stock_up(flow: Flow<'_, Mirror>) -> Result {
         let Some((plan, max_bytes)) = me.on_miss().filter(|_| !me.stock.is_committing) else {
             return Ok(None);
         };
-        let (keep, settings) = (plan.keep.unwrap_or(1), plan.settings);
+        let keep = plan.keep.unwrap_or(1);
         let (epoch, begun, (fetches, evicted, added)) = (me.epoch, me.begun, Default::default());
-        let mut batch = Batch { epoch, begun, fetches, evicted, added, keep, settings };
+        let mut batch = Batch { epoch, begun, fetches, evicted, added, keep };
         me.stock.is_committing = true;
         me.stock.plan_batch(cx, max_bytes, &mut batch).map(|()| Some(batch))
     })?;
@@ -534,21 +536,23 @@ async fn commit(flow: Flow<'_, Mirror>, batch: &Batch) -> Result<Result<u64, Fau
         Some(puts.iter().map(|it| it.1.0.modified.seconds).fold(i64::MAX, i64::min));
     let errand = Errand::Lay(Changes { pin: draft.pin, root, puts, delete });
     let laid: Result<(Node, u64), Fault> = flow.outside(FETCHES, &errand).await?;
-    let is_wanted = flow.step_with("laid", batch.epoch, |me, _, epoch| Ok(me.epoch == epoch))?;
+    // A draft that is not committed ends with its lease.
     let (root, pages) = match laid {
-        Ok(laid) if is_wanted => laid,
-        // The draft ends with its lease.
-        other => return Ok(other.and(Err(Fault::new("the mirror has changed")))),
+        Ok(laid) => laid,
+        Err(fault) => return Ok(Err(fault)),
     };
     let parent = draft.base.map_or(0, |it| it.number);
     let commit = Commit {
         added: batch.added + pages,
         keep: Some(batch.keep),
-        settings: batch.settings,
         oldest_change,
         allows_empty: true,
         edited: Some(Edited { parent, digest: root.hash }),
         ..Commit::of(draft, root)
     };
+    let commit = flow.step_with("laid", (commit, batch.epoch), |me, _, (commit, epoch)| {
+        Ok((me.epoch == epoch).then(|| me.sign(commit)))
+    })?;
+    let Some(commit) = commit else { return Ok(Err(Fault::new("the mirror has changed"))) };
     Ok(Ok(flow.call(Catalog::of(flow.name()).commit(commit)).await?.number))
 }

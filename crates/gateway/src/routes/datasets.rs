@@ -25,7 +25,7 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, http::request::Parts};
 use percent_encoding::percent_decode_str;
 use selvedge_dataset::{
-    Address, Dataset, Datasets, Decoded, Fabric, Kind, Reference, Version, escape,
+    Address, Dataset, Datasets, Decoded, Entry, Fabric, Kind, Reference, Version, escape,
 };
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
@@ -204,10 +204,18 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         return Ok(refusal);
     }
     let number = address.version.or(latest::number_in_query(head)?);
-    let mut dataset = match stranger {
-        Some(refusal) => datasets.resolve_public(name, number).await?.ok_or(refusal)?,
-        None => datasets.resolve(name, number).await?,
+    let resolve = async || match datasets.0.is_for_stranger {
+        true => datasets.resolve_public(name, number).await,
+        false => datasets.resolve(name, number).await.map(Some),
     };
+    let mut resolved = resolve().await;
+    if matches!(resolved, Ok(None) | Err(selvedge_dataset::Error::Retired(_)))
+        && number.is_none()
+        && Box::pin(misses::reopen(&datasets, name)).await?
+    {
+        resolved = resolve().await;
+    }
+    let mut dataset = resolved?.ok_or_else(|| stranger.expect("only a stranger is given none"))?;
     if super::watches::is_asked(head) {
         return match version.is_empty() {
             true => Box::pin(super::watches::dataset(gateway, on, head, &granted, name)).await,
@@ -257,16 +265,21 @@ async fn in_version(
     let mut links = datasets.links(dataset.version);
     let found = links.reach(&links.root(), &address.path).await?;
     let kept = found.as_ref().map(|it| &it.entry);
+    let may_be_stale = |it: &Entry| match it.kind {
+        Kind::File(_) => true,
+        Kind::Folder(_) => !address.path.is_empty() && parameter(head, "bundle=").is_none(),
+        _ => false,
+    };
     if is_latest
         && !is_list
-        && kept
-            .is_none_or(|it| matches!(it.kind, Kind::File(_)) && selvedge_mirror::has_made(dataset))
+        && kept.is_none_or(|it| dataset.is_mirrored && may_be_stale(it))
         && let Some(reply) =
             Box::pin(misses::reply(datasets, head, (address, dataset), kept.cloned())).await?
     {
         return Ok(reply);
     }
-    if found.is_none() && (is_list || !is_latest) {
+    let is_file = kept.map(|it| matches!(it.kind, Kind::File(_)));
+    if is_file.map_or(is_list || !is_latest, |is_file| is_file && is_list) {
         Box::pin(misses::check_absence(datasets, dataset)).await?;
     }
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;

@@ -85,6 +85,9 @@ pub struct Dataset {
     pub used: u64,
     /// The most that it may use, or 0 for no limit.
     pub quota: u64,
+    /// Whether a mirror has committed to it, whoever has made this version.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_mirrored: bool,
     /// The version that was asked for, or else the latest.
     pub version: Version,
 }
@@ -165,6 +168,12 @@ pub struct Commit {
     /// Set if its tree was made from another version's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edited: Option<Edited>,
+    /// Whether a mirror sends it.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_mirrored: bool,
+    /// Whether a dataset whose versions have all been retired is to be public again, if it was.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub keeps_access: bool,
 }
 
 /// What the commit of an [edit](crate::Datasets::edit) says of it.
@@ -199,6 +208,8 @@ impl Commit {
             allows_empty: false,
             key: None,
             edited: None,
+            is_mirrored: false,
+            keeps_access: false,
         }
     }
 
@@ -246,6 +257,11 @@ pub(super) struct Record {
     /// What the versions from this number on have added is a guess.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guessed_from: Option<u64>,
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_mirrored: bool,
+    /// Whether it was public when its only version was retired, and has had none since.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub was_public: bool,
 }
 
 impl Record {
@@ -272,9 +288,9 @@ impl Record {
     }
 
     pub fn at(&self, name: String, version: Version) -> Dataset {
-        let Record { is_public, versions, used, quota, .. } = *self;
+        let Record { is_public, versions, used, quota, is_mirrored, .. } = *self;
         let used = used.saturating_add(self.spilt);
-        Dataset { name, is_public, versions, used, quota, version: self.mark(version) }
+        Dataset { name, is_public, versions, used, quota, is_mirrored, version: self.mark(version) }
     }
 }
 

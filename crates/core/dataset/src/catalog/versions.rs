@@ -93,6 +93,8 @@ impl Record {
             "a publication retires at most {MOST_RETIRED} versions, and the rest would be public: \
              publish privately until few are left"
         );
+        self.is_public |= core::mem::take(&mut self.was_public) && commit.keeps_access;
+        self.is_mirrored |= commit.is_mirrored;
         self.apply(commit.settings);
         Ok(())
     }
@@ -211,7 +213,7 @@ impl Catalog {
         }
         if record.versions == 0 {
             // Whoever uses the name next has not asked for that.
-            (record.is_public, record.spilt) = (false, 0);
+            (record.was_public, record.spilt) = (core::mem::take(&mut record.is_public), 0);
         }
         self.note_dead(cx, dead);
         self.doubt_count(cx, name, record, dead);

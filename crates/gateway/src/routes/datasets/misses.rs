@@ -7,8 +7,8 @@ use crate::error::Error;
 use crate::questions::Asker;
 use crate::reply::{self, Reply};
 use crate::routes::conditions::{etag, unchanged};
-use crate::routes::files;
 use crate::routes::ranges::{self, Rules};
+use crate::routes::{files, listing};
 use futures_util::{StreamExt, TryStreamExt};
 use hyper::{StatusCode, header, http::request::Parts};
 use selvedge_dataset::{Address, Dataset, Datasets, Entry, Kind, escape};
@@ -18,6 +18,11 @@ use selvedge_types::Duration;
 /// Whether a version has only what such a mirror's readers have asked for.
 pub async fn is_partial(datasets: &Datasets<Peer>, dataset: &Dataset) -> Result<bool, Error> {
     Ok(selvedge_mirror::is_partial(&datasets.0.asker, dataset).await?)
+}
+
+/// Whether `latest` is worth another try, since such a mirror may have had all versions retired.
+pub async fn reopen(datasets: &Datasets<Peer>, name: &str) -> Result<bool, Error> {
+    Ok(selvedge_mirror::reopen(datasets, &datasets.0.asker, name).await?)
 }
 
 /// Refuses to call a path absent that the origin may have. Readers of arrays would fill it with zeros.
@@ -31,7 +36,7 @@ pub async fn check_absence(datasets: &Datasets<Peer>, dataset: &Dataset) -> Resu
     }
 }
 
-/// Gives `None` unless the dataset is such a mirror. `kept` is the file that it has at the address.
+/// Gives `None` unless the dataset is such a mirror. `kept` is what it has at the address.
 pub async fn reply(
     datasets: &Datasets<Peer>,
     head: &Parts,
@@ -57,8 +62,9 @@ pub async fn reply(
         Error::new(StatusCode::GONE, "retired", cause)
     };
     let (dataset, kept, edition) = match found {
-        None | Some(Found::Absent) if asked.is_some() => return Err(changed()),
+        None | Some(Found::Absent | Found::Folder) if asked.is_some() => return Err(changed()),
         None => return Ok(None),
+        Some(Found::Folder) => return Ok(listing::add_slash(head)),
         Some(Found::Absent) => {
             return Err(Error::not_found(format!("the origin has no {address}")));
         }
