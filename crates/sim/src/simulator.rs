@@ -3,7 +3,7 @@
 use crate::check::deletion::Ledger;
 use crate::sweep::{
     self, Courier, Couriers, Curators, Heir, Heirlooms, Hoard, Hoarder, Librarian, Mayflies,
-    Mayfly, Minor, Mirrors, Pence, Pounds, Publishers, Sweep,
+    Mayfly, Minor, Mirrors, Misses, Pence, Pounds, Publishers, Sweep,
 };
 use crate::trace::Comparison;
 use crate::users::{Script, Scripts, scripts};
@@ -140,14 +140,22 @@ impl Simulator {
         self.with_stock::<Catalog>().workload(Curators)
     }
 
-    pub(crate) fn with_mirrors(self, is_wanted: bool) -> Simulator {
+    pub(crate) fn with_mirrors(self, is_whole: bool, on_miss: bool) -> Simulator {
+        self.with_mirror::<Mirrors>(is_whole, selvedge_mirror::RESOURCE)
+            .with_mirror::<Misses>(on_miss, selvedge_mirror::FETCHES)
+    }
+
+    fn with_mirror<M>(self, is_wanted: bool, resource: &str) -> Simulator
+    where
+        M: Workload + Resource + Clone + Default,
+    {
         if !is_wanted {
             return self;
         }
-        let (mirrors, simulator) = (Mirrors::default(), self.with_stock::<Catalog>());
+        let (mirror, simulator) = (M::default(), self.with_stock::<Catalog>());
         let simulator =
-            simulator.with_stock::<Mirror>().with_stock::<Index>().workload(mirrors.clone());
-        simulator.resource(selvedge_mirror::RESOURCE, move || mirrors.clone())
+            simulator.with_stock::<Mirror>().with_stock::<Index>().workload(mirror.clone());
+        simulator.resource(resource, move || mirror.clone())
     }
 
     pub(crate) fn with_rollouts(self, is_wanted: bool) -> Simulator {

@@ -30,13 +30,14 @@ const LIMIT: Duration = Duration::from_secs(600);
 type Tree = BTreeMap<Vec<u8>, u64>;
 
 /// An effect, as one owner has sent it.
-type Ticket = (Generation, u64, u64);
+pub(super) type Ticket = (Generation, u64, u64);
 
 #[derive(Default)]
-struct State {
+pub(super) struct State {
     /// All that the origin has had, the present last.
-    trees: Vec<Tree>,
-    fails: bool,
+    pub trees: Vec<Tree>,
+    pub fails: bool,
+    states_sizes: bool,
     is_served: bool,
     generation: Generation,
     asked: Option<(Ticket, Slice)>,
@@ -47,7 +48,7 @@ struct State {
 #[derive(Clone, Default)]
 pub struct Mirrors(Arc<Mutex<State>>);
 
-fn content(number: u64) -> Vec<u8> {
+pub(super) fn content(number: u64) -> Vec<u8> {
     let mut bytes = vec![0; [9, 400, 400, 3000][number as usize % 4]];
     Rng::new(number ^ 0x6f72_6967).fill(&mut bytes);
     bytes
@@ -57,8 +58,20 @@ fn contents(tree: &Tree) -> BTreeMap<Vec<u8>, Vec<u8>> {
     tree.iter().map(|(path, &number)| (path.clone(), content(number))).collect()
 }
 
-fn validator(number: u64) -> Validator {
-    Validator { tag: Some(number.to_string()), ..Validator::default() }
+pub(super) fn paths() -> impl Iterator<Item = &'static str> {
+    FIRST.into_iter().chain(LATER)
+}
+
+pub(super) fn plan() -> Plan {
+    Plan {
+        source: Source { url: "http://origin.example/".into(), ..Source::default() },
+        every_ms: 2000,
+        keep: Some(4),
+        settings: Default::default(),
+        max_shrink_percent: 100,
+        allows_drift: false,
+        on_miss: None,
+    }
 }
 
 impl Resource for Mirrors {
@@ -82,9 +95,14 @@ impl Resource for Mirrors {
 }
 
 #[derive(Clone)]
-struct Simulated(Mirrors, User);
+pub(super) struct Simulated(pub Mirrors, pub User);
 
 impl Simulated {
+    fn validator(&self, number: u64) -> Validator {
+        let bytes = self.0.state().states_sizes.then(|| content(number).len() as u64);
+        Validator { tag: Some(number.to_string()), bytes, ..Validator::default() }
+    }
+
     /// What the origin has after a while, unless it fails.
     async fn ask(&self) -> Result<Tree, Fault> {
         let span = if self.1.random(100) == 0 { 6000 } else { 30 };
@@ -103,14 +121,14 @@ impl Origin for Simulated {
         stream::try_unfold(after.to_vec(), move |after| async move {
             let next = self.ask().await?.into_iter().find(|it| it.0 > after);
             Ok(next.map(|(path, number)| {
-                let validator = (self.1.random(2) == 0).then(|| validator(number));
+                let validator = (self.1.random(2) == 0).then(|| self.validator(number));
                 (Listed { path: path.clone(), validator }, path)
             }))
         })
     }
 
     async fn look(&self, path: &[u8]) -> Result<Option<Validator>, Fault> {
-        Ok(self.ask().await?.get(path).copied().map(validator))
+        Ok(self.ask().await?.get(path).copied().map(|it| self.validator(it)))
     }
 
     /// A file's second half is from whatever has been written over it by then.
@@ -124,14 +142,14 @@ impl Origin for Simulated {
             Ok(content(now).into_iter().skip(half).collect())
         };
         Ok(Some((
-            validator(number),
+            self.validator(number),
             stream::iter([Ok(first.into())]).chain(stream::once(second)).boxed(),
         )))
     }
 }
 
 impl Mirrors {
-    fn state(&self) -> MutexGuard<'_, State> {
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("a panic ends the run")
     }
 
@@ -155,15 +173,30 @@ impl Mirrors {
         ended
     }
 
+    /// Gives the origin its first tree. Only a file whose size it states is streamed to readers.
+    pub(super) fn open(&self, states_sizes: bool) {
+        let mut state = self.state();
+        state.trees.push(FIRST.iter().map(|it| it.as_bytes().into()).zip(0..).collect());
+        state.states_sizes = states_sizes;
+    }
+
+    pub(super) async fn keep_changing(&self, user: &User) {
+        self.state().fails = true;
+        while !user.is_over() {
+            let span = if user.random(2) == 0 { 300 } else { 8000 };
+            user.sleep(Duration::from_millis(user.random(span))).await;
+            self.change(user);
+        }
+    }
+
     /// Changes two files at one moment, so that a version with only one of them shows.
     fn change(&self, user: &User) {
         let mut state = self.state();
         let mut tree = state.trees.last().cloned().unwrap_or_default();
         for number in [0, 1].map(|it| 100 + 2 * state.trees.len() as u64 + it) {
-            let path =
-                FIRST.iter().chain(&LATER).nth(user.random(11) as usize).expect("there are 11");
+            let path = paths().nth(user.random(11) as usize).expect("there are 11");
             let is_in = |inner: &[u8], outer: &[u8]| inner.starts_with(&[outer, b"/"].concat());
-            let (is_first, path) = (FIRST.contains(path), path.as_bytes());
+            let (is_first, path) = (FIRST.contains(&path), path.as_bytes());
             if is_first && tree.len() > 2 && user.random(3) == 0 {
                 tree.remove(path);
             } else if (!is_first || tree.contains_key(path))
@@ -194,17 +227,8 @@ impl Workload for Mirrors {
     type Record = ();
 
     async fn prepare(&self, user: User) -> Verdict {
-        self.state().trees.push(FIRST.iter().map(|it| it.as_bytes().into()).zip(0..).collect());
-        let plan = Plan {
-            source: Source { url: "http://origin.example/".into(), ..Source::default() },
-            every_ms: 2000,
-            keep: Some(4),
-            settings: Default::default(),
-            max_shrink_percent: 100,
-            allows_drift: false,
-            on_miss: None,
-        };
-        let add = async || Ok::<_, Error>(user.call(Mirror::at(NAME).add(plan.clone())).await?);
+        self.open(false);
+        let add = async || Ok::<_, Error>(user.call(Mirror::at(NAME).add(plan())).await?);
         Ok(patiently(&user, add).await?)
     }
 
@@ -212,15 +236,7 @@ impl Workload for Mirrors {
         if user.site() > 0 {
             return Ok(());
         }
-        self.state().fails = true;
-        let changing = async {
-            while !user.is_over() {
-                let span = if user.random(2) == 0 { 300 } else { 8000 };
-                user.sleep(Duration::from_millis(user.random(span))).await;
-                self.change(&user);
-            }
-        };
-        self.serving(&user, changing).await;
+        self.serving(&user, self.keep_changing(&user)).await;
         Ok(())
     }
 

@@ -53,12 +53,13 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 19] = [
+const SETTINGS_CHANGES: [Change<Settings>; 20] = [
     |settings| (settings.hoard_kb, settings.hoard_keeps_up) = (0, false),
     |settings| settings.upgrade = false,
     |settings| settings.mayflies = false,
     |settings| settings.datasets = false,
     |settings| settings.mirrors = false,
+    |settings| settings.on_miss = false,
     |settings| settings.rollout = None,
     |settings| settings.twin = false,
     |settings| settings.heaviest = 1,
