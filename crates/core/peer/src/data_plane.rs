@@ -28,7 +28,7 @@ use selvedge_serve::serving::{Put, Serving};
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
-use selvedge_types::{Bytes, Cx, Hash, OpId, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Hash, OpId, PeerId, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::{Member, MemberRequest, View};
 
 pub struct DataPlane {
@@ -106,6 +106,9 @@ impl DataPlane {
     /// Takes up the peer's slots.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) {
         let is_first = admitted.is_first();
+        if admitted.stopped_by.is_some() && admitted.trust_level == TrustLevel::Trusted {
+            self.anti_entropy.on_planned_return();
+        }
         let entered = self.store.admit(cx, me, admitted);
         self.health.backlog.on_epoch(&self.store, &entered, !is_first);
         self.enter(cx, &entered, false);

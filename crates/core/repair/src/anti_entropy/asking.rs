@@ -28,6 +28,9 @@ const MATES_PER_TURN: usize = 7;
 const RECOVERY_SLOWDOWN: u32 = 10;
 /// The same for a late peer's rests.
 const LATE_RECOVERY_SLOWDOWN: u32 = 4;
+/// The pace suits a fabric in which all peers ask. After an orderly stop of at most one member in
+/// so many, those ask so many times faster, which costs their fellows no more.
+const FEW_RETURN: u32 = 10;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
 /// of slots, and the questions of many steps in one message would hold up the requests behind it.
 const FULL_INTERVAL_ROSTER: u32 = 32;
@@ -40,6 +43,14 @@ const LATE_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
 pub(super) fn interval(store: &LocalStore) -> Duration {
     let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
     store.tuning.question_interval * members / FULL_INTERVAL_ROSTER
+}
+
+/// Whether this process has yet to catch up since its start, and few others are away or catching up.
+fn returns_among_few(store: &LocalStore) -> bool {
+    let (view, me) = (&store.view, store.me().and_then(|me| store.view.member(me)));
+    let unsettled = view.members().filter(|(_, it)| !it.is_up() || it.is_returning());
+    me.is_some_and(|it| it.is_returning() && it.since == it.admitted)
+        && unsettled.count() * FEW_RETURN as usize <= view.roster_len()
 }
 
 /// How long a round waits for answers, after this many retries.
@@ -195,7 +206,8 @@ impl AntiEntropy {
             ((store.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
-        let interval = interval(store) * slowdown;
+        let haste = if self.follows_stop && returns_among_few(store) { FEW_RETURN } else { 1 };
+        let interval = interval(store) * slowdown / haste;
         let me = store.me().unwrap_or(PeerId(0));
         let site_of = |peer| store.view.member(peer).map(|member| member.site);
         while let Some(fellow) = self.queue.turn(cx.now, me) {
@@ -205,7 +217,7 @@ impl AntiEntropy {
             for fellow in [fellow].into_iter().chain(mates) {
                 self.ask_all(cx, store, fellow, interval);
                 let rest = remotes.rest(cx.now, &store.view, fellow);
-                let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 };
+                let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 } / haste;
                 if rest > interval {
                     cx.mark("level-spares-overloaded");
                     self.queue.rest(cx.now, rest - interval);
