@@ -40,3 +40,12 @@ A gateway asks the role only for a path under `latest/` that the dataset lacks, 
 
 With room for three files and fifty readers, one got 500: it had resolved `latest`, and a walk then freed that version's page. A walk waits a second after the *first* retirement that it serves, and not after the last.
 A reader of any dataset's `latest` that misses a chunk now goes on in the newer version, if there is one.
+
+## In the simulator
+
+With `on_miss`, three sites read through the real reader while the origin changes, fails and is overwritten in mid-file, files make room, and the only version is retired. One user runs the real fetches, since a simulated resource can't wait.
+Each whole read must give what the origin once had at that path, and after the faults and a `sync` what it has. An absence is checked closely only for paths that the origin has always had, and at the end.
+About one seed in 18 draws it, from seed 1,000 on, so that the planted bugs keep their schedules. With an origin whose tags never change, 2 seeds of 24 fail, since sizes give most changes away.
+
+Seed 2436 found a reader that waited for ever. Its fetch waited for a catalog whose slot had lost its quorum, while the mirror's role still answered. A time limit would cut off large files from slow origins.
+So a reader that has waited for 2 s now also asks the catalog at each look, and fails when that does.
