@@ -104,6 +104,9 @@ pub struct PlacementLog {
     pub(crate) roster: Vec<(usize, ViewVersion)>,
     /// Those of the newest view.
     pub(crate) incomplete: Vec<SlotId>,
+    /// Since when every slot has been complete, with three holders that are up.
+    #[serde(default)]
+    pub(crate) whole_since: Option<Time>,
 }
 
 impl PlacementLog {
@@ -126,8 +129,11 @@ impl PlacementLog {
             _ => {}
         }
         self.slots.resize(view.slots() as usize, Vec::new());
+        let mut is_whole = self.incomplete.is_empty();
         for (slot, changes) in (0..).zip(&mut self.slots) {
-            let mut holders = view.holders(SlotId(slot)).map(|peer| peer?.try_into().ok());
+            let holders = view.holders(SlotId(slot));
+            is_whole &= holders.iter().all(|peer| peer.is_some_and(|it| !down.contains(&it)));
+            let mut holders = holders.map(|peer| peer?.try_into().ok());
             holders.sort_unstable();
             if holders[1].is_none() {
                 self.seconds.extend(view.second(SlotId(slot)).map(|peer| (SlotId(slot), peer)));
@@ -138,6 +144,7 @@ impl PlacementLog {
                 Some(_) => {}
             }
         }
+        self.whole_since = is_whole.then(|| self.whole_since.unwrap_or(at));
     }
 
     pub(crate) fn slot_count(&self) -> u32 {

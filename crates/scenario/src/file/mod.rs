@@ -305,6 +305,8 @@ pub struct Expect {
     pub most_generation_changes: Option<u64>,
     pub slots_moved: Option<u64>,
     pub view_convergence_ms: Option<u64>,
+    pub three_holders_ms: Option<u64>,
+    pub slowdown_percent: Option<u64>,
     pub role_read_p99_ms: Option<u64>,
     pub role_write_p99_ms: Option<u64>,
     pub other_roles_p99_ms: Option<u64>,

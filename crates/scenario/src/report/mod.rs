@@ -85,6 +85,10 @@ pub struct Report {
     pub worst_second: Option<usize>,
     pub worst_second_p99_ms: Option<f64>,
     pub calm_p99_ms: Option<f64>,
+    /// The highest p99 of any 30 s from the first fault on, as a share of that of the 30 s before it.
+    pub slowdown_percent: Option<f64>,
+    /// From the first fault until every slot last came to have three holders that are up.
+    pub three_holders_ms: Option<f64>,
     pub longest_role_gap_ms: f64,
     /// The longest part of a gap in which no two holders were both able to write and free of doubt.
     pub longest_forced_wait_ms: f64,
@@ -206,6 +210,8 @@ impl Report {
 
         let [mut all, mut stranded, mut calm, mut storm]: [[Sample; 4]; 4] = Default::default();
         let mut by_second = Kind::ALL.map(|_| vec![Sample::default(); seconds]);
+        let (mut before, mut stretches) =
+            (<[Sample; 4]>::default(), BTreeMap::<_, [Sample; 4]>::new());
         let mut by_size = BTreeMap::<u32, Sample>::new();
         let mut goodput = goodput::Tally::new(workload.scenario(), seconds);
         let (mut longest_lag_us, mut failures) = (0, culprits::Tally::default());
@@ -236,6 +242,12 @@ impl Report {
                 } else if due < first_fault + STORM {
                     storm[kind].add(request);
                 }
+                if due >= first_fault {
+                    let stretch = (due - first_fault).as_secs() / STORM.as_secs();
+                    stretches.entry(stretch).or_default()[kind].add(request);
+                } else if due + STORM >= first_fault {
+                    before[kind].add(request);
+                }
             }
             for (cause, count) in &record.causes {
                 *self.failure_causes.entry(cause.clone()).or_default() += count;
@@ -253,6 +265,11 @@ impl Report {
         self.storm_p999_ms =
             storm.iter_mut().filter_map(|sample| sample.percentile_ms(999)).reduce(f64::max);
         (self.calm_p99_ms, self.storm_p99_ms) = (worst(calm), worst(storm));
+        let highest = stretches.into_values().filter_map(worst).reduce(f64::max);
+        self.slowdown_percent =
+            highest.zip(worst(before)).map(|(highest, calm)| (100.0 * highest / calm).ceil());
+        let whole_since = evidence.placements.whole_since.filter(|&since| since > first_fault);
+        self.three_holders_ms = whole_since.map(|since| millis(since - first_fault));
         let by_second = by_second.map(|seconds| seconds.into_iter().map(p99).collect());
         self.p99_ms_by_second = Kind::ALL.into_iter().zip(by_second).collect();
         let seconds = self.p99_ms_by_second.values().flat_map(|p99s| p99s.iter().enumerate());
@@ -285,6 +302,8 @@ impl Report {
             ("most_generation_changes", expect.most_generation_changes, most_changes),
             ("slots_moved", expect.slots_moved, Some(self.slots_moved as f64)),
             ("view_convergence_ms", expect.view_convergence_ms, self.view_convergence_ms),
+            ("three_holders_ms", expect.three_holders_ms, self.three_holders_ms),
+            ("slowdown_percent", expect.slowdown_percent, self.slowdown_percent),
             ("role_read_p99_ms", expect.role_read_p99_ms, p99(Kind::RoleRead)),
             ("role_write_p99_ms", expect.role_write_p99_ms, p99(Kind::RoleWrite)),
             ("other_roles_p99_ms", expect.other_roles_p99_ms, self.strain.other_roles_p99_ms),
