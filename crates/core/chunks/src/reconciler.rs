@@ -2,7 +2,7 @@
 
 use crate::Notice;
 use crate::message::{Comparison, MOST_ASKED, RangeDigest, RepairMessage};
-use crate::server::RANGE_NAMES;
+use crate::server::{MANY_NAMES, is_listed};
 use crate::shared::{Shared, Ticket};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -16,9 +16,10 @@ const ROUNDS: usize = 4;
 /// How many ranges are asked about next, after an answer has run out of room.
 const FEW: usize = 16;
 
-/// A range that is known to lack so many names is asked for within the line's allowance.
-const MANY_NAMES: u64 = 128;
-const NAME_BYTES: u64 = 36;
+/// About what a name or a part's digest takes in an answer.
+const ENTRY_BYTES: u32 = 36;
+/// A question within the line's allowance ends once its answer would take this much.
+const PACED_BYTES: u32 = 16 << 10;
 
 /// Ordered by slot, so that a dropped slot's learns are found at once.
 type LearnId = (SlotId, u64);
@@ -40,15 +41,8 @@ struct Range {
     span: Option<(Span, Summary)>,
     /// Since when it has been put off.
     put_off: Option<Time>,
-    /// How many more names the other has in it, if that is known.
-    lacked: u64,
-}
-
-impl Range {
-    /// Whether its answer is a long list of names. One that lacks more is only split.
-    fn is_large(&self) -> bool {
-        (MANY_NAMES..=RANGE_NAMES).contains(&self.lacked)
-    }
+    /// About what its answer takes, if the slot lacks so many names that it is paced. Otherwise 0.
+    paced_bytes: u32,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -110,7 +104,7 @@ impl Reconciler {
         self.learns.insert(learn, Learn { ticket, peer, epoch, name_losses, open: 1 });
         let fresh = || Source { width: MOST_ASKED, ..Source::default() };
         let queue = &mut self.sources.entry(source).or_insert_with(fresh).queue;
-        queue.push_back(Range { learn, span: None, put_off: None, lacked: 0 });
+        queue.push_back(Range { learn, span: None, put_off: None, paced_bytes: 0 });
         self.send_at = now;
     }
 
@@ -164,7 +158,7 @@ impl Reconciler {
                     break;
                 }
                 let mut count = source.queue.len().min(source.width).min(shared.tuning.digests);
-                let large = source.queue.iter().take(count).position(Range::is_large);
+                let large = source.queue.iter().take(count).position(|it| it.paced_bytes > 0);
                 if let Some(at) =
                     large.filter(|_| shared.is_far(to) && shared.pressing().is_empty())
                 {
@@ -176,9 +170,12 @@ impl Reconciler {
                         }
                         Some(_) => count = at,
                         None => {
-                            let bytes = source.queue[at].lacked * NAME_BYTES;
-                            shared.line.charge(cx.now, &shared.strain, bytes as u32);
-                            count = at + 1;
+                            let (most, mut bytes) = (core::mem::replace(&mut count, at), 0);
+                            while count < most && bytes < PACED_BYTES {
+                                (bytes, count) =
+                                    (bytes + source.queue[count].paced_bytes, count + 1);
+                            }
+                            shared.line.charge(cx.now, &shared.strain, bytes);
                         }
                     }
                 }
@@ -273,15 +270,26 @@ impl Reconciler {
                 if span.first < span.last && parts.len() == span.split(Span::PARTS).count() =>
             {
                 cx.mark("mending-range-split");
-                for (part, theirs) in span.split(Span::PARTS).zip(parts) {
-                    let mine = shared.store.summary(part).expect("it has been loaded");
+                let own = |part| shared.store.summary(part).expect("it has been loaded");
+                let parts = Vec::from_iter(
+                    span.split(Span::PARTS)
+                        .zip(parts)
+                        .map(|(part, theirs)| (part, theirs, own(part))),
+                );
+                let lacked =
+                    parts.iter().map(|(_, theirs, mine)| theirs.count.saturating_sub(mine.count));
+                let is_paced =
+                    range.paced_bytes > 0 || lacked.fold(0, u64::saturating_add) >= MANY_NAMES;
+                for (part, theirs, mine) in parts {
                     if theirs.count > 0 && theirs != mine {
                         learn.open += 1;
+                        let is_listed = is_listed(shared, theirs.count, mine.count);
+                        let entries = if is_listed { theirs.count } else { Span::PARTS };
                         // Going deep first keeps the queue short.
                         source.queue.push_front(Range {
                             span: Some((part, mine)),
                             put_off: None,
-                            lacked: theirs.count.saturating_sub(mine.count),
+                            paced_bytes: if is_paced { entries as u32 * ENTRY_BYTES } else { 0 },
                             ..range
                         });
                     }

@@ -17,8 +17,12 @@ const SERVES_FOR: Duration = Duration::from_secs(5);
 
 /// At this much a second, repair is free again.
 const MOST_BYTES_PER_S: u64 = 1 << 30;
+/// Until the first strain, a calm period adds one part in this many.
+const QUICK_GROWTH: u64 = 8;
 /// Parts gather for this long, since a wake-up for each would cost more than it does.
 const BURST: Duration = Duration::from_millis(20);
+/// No peer counts for more of its site's peers, since its own host may have a line to itself.
+const MOST_SHARES: u64 = 4;
 /// What a part costs the processor besides its bytes.
 const PER_PART: u64 = 4 << 10;
 
@@ -38,11 +42,19 @@ impl Means {
         }
     }
 
+    /// The same as [`QUICK_GROWTH`], after a strain. Large chunks are slowed long before a line's queue shows.
+    fn growth(self) -> u64 {
+        match self {
+            Means::Processor => QUICK_GROWTH,
+            Means::Line => 32,
+        }
+    }
+
     /// Repair always gets this much a second, so that it ends under any load. A site's peers share a line.
     fn least_bytes_per_s(self) -> u64 {
         match self {
             Means::Processor => 2 << 20,
-            Means::Line => 768 << 10,
+            Means::Line => 384 << 10,
         }
     }
 }
@@ -104,10 +116,13 @@ impl Strain {
 }
 
 /// The bytes of repair that a peer sends and takes. There is no limit until a strain. Each halves
-/// what was being moved, and each calm period adds an eighth.
+/// what was being moved, and each calm period adds a little.
 #[derive(Clone, Debug)]
 pub(crate) struct Allowance {
     means: Means,
+    least: u64,
+    /// A calm period adds one part in this many.
+    growth: u64,
     bytes_per_s: Option<u64>,
     bandwidth: Bandwidth,
     seen: u32,
@@ -119,7 +134,21 @@ pub(crate) struct Allowance {
 impl Allowance {
     pub fn of(means: Means) -> Allowance {
         let (bytes_per_s, bandwidth, seen, began, moved) = Default::default();
-        Allowance { means, bytes_per_s, bandwidth, seen, began, moved }
+        Allowance {
+            means,
+            least: means.least_bytes_per_s(),
+            growth: QUICK_GROWTH,
+            bytes_per_s,
+            bandwidth,
+            seen,
+            began,
+            moved,
+        }
+    }
+
+    /// Gives it the floors of so many peers.
+    pub fn set_shares(&mut self, shares: u64) {
+        self.least = self.means.least_bytes_per_s() * shares.clamp(1, MOST_SHARES);
     }
 
     fn is_steady(&self, now: Time) -> bool {
@@ -129,7 +158,7 @@ impl Allowance {
     /// Sets a limit for work that has no window, and would do its harm before the first strain.
     pub fn begin_slowly(&mut self, now: Time, strain: &Strain) {
         if !self.is_steady(now) && strain.is_serving(now) {
-            (self.bytes_per_s, self.began) = (Some(self.means.least_bytes_per_s()), now);
+            (self.bytes_per_s, self.growth, self.began) = (Some(self.least), QUICK_GROWTH, now);
         }
     }
 
@@ -137,12 +166,17 @@ impl Allowance {
         let span = now - self.began;
         if span >= PERIOD {
             let rate = core::mem::take(&mut self.moved) * 1000 / span.as_millis() as u64;
-            let least = self.means.least_bytes_per_s();
-            let limit = match strain.has_news(self.means, &mut self.seen) {
+            let is_strained = strain.has_news(self.means, &mut self.seen);
+            let limit = match is_strained {
                 // A strain from before a pause was none of repair's doing.
                 _ if !self.is_steady(now) => None,
-                true => Some((rate.min(self.bytes_per_s.unwrap_or(rate)) / 2).max(least)),
-                false => self.bytes_per_s.map(|it| it + it / 8),
+                true => Some((rate.min(self.bytes_per_s.unwrap_or(rate)) / 2).max(self.least)),
+                false => self.bytes_per_s.map(|it| it + it / self.growth),
+            };
+            self.growth = match limit {
+                None => QUICK_GROWTH,
+                Some(_) if is_strained => self.means.growth(),
+                Some(_) => self.growth,
             };
             let is_needed = |limit: &u64| *limit < MOST_BYTES_PER_S && strain.is_serving(now);
             (self.bytes_per_s, self.began) = (limit.filter(is_needed), now);
@@ -198,5 +232,24 @@ mod tests {
     fn repair_goes_on_where_nothing_is_spare_and_is_free_where_nobody_waits() {
         assert_eq!(repair(0, true, 20).0, 2);
         assert_eq!(repair(0, false, 20), (200, 0));
+    }
+
+    #[test]
+    fn a_peer_that_fetches_alone_may_take_the_floors_of_four() {
+        let floor = |shares| {
+            let (mut strain, mut line, mut moved) =
+                (Strain::default(), Allowance::of(Means::Line), 0);
+            line.set_shares(shares);
+            for now in (10_000..30_000).map(|ms| Time(0) + Duration::from_millis(ms)) {
+                strain.on_request(now);
+                strain.on_wait(now, Means::Line, 2 * PROMPT);
+                if line.rests_until(now).is_none() {
+                    line.charge(now, &strain, 60 << 10);
+                    moved += u64::from(now >= Time(0) + Duration::from_secs(20));
+                }
+            }
+            (moved + 30) / 60
+        };
+        assert_eq!([1, 2, 4, 68].map(floor), [1, 2, 4, 4]);
     }
 }

@@ -557,3 +557,26 @@ fn repair_stands_still_while_a_writer_brings_what_it_searches_for() {
     net.run(5 * SECOND);
     assert_eq!(held(&net), 200);
 }
+
+#[test]
+fn a_serving_peer_learns_many_names_at_the_pace_of_its_line() {
+    // The slots are small, or they lack a sixth of their names, as after a long outage.
+    for (slots, known) in [(32, 0), (16, 33_000)] {
+        let mut net = Net::new(1, slots, Tuning::default());
+        for from in (0..40_000).step_by(1000) {
+            net.put(0, from..from + 1000);
+            net.put(1, from..known.min(from + 1000));
+        }
+        net.run(SECOND);
+        let Node { bench, chunks, .. } = &mut net.nodes[1];
+        chunks.strain_mut().on_request(net.now);
+        for slot in (0..slots).map(SlotId) {
+            chunks.learn(&mut bench.cx(), slot, PeerId(0), (net.view.slot(slot).epoch, 0), 0);
+        }
+        net.head_bytes = 0;
+        net.run(SECOND);
+        assert!(net.head_bytes < 700_000, "{} bytes in the first second", net.head_bytes);
+        net.run(20 * SECOND);
+        assert_eq!(net.count(1, 0..40_000, Presence::Absent), 0);
+    }
+}
