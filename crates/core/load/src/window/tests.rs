@@ -150,6 +150,21 @@ fn one_slow_peer_does_not_keep_the_window_closed_after_an_overload() {
 }
 
 #[test]
+fn stuck_operations_do_not_keep_a_window_closed_once_others_have_ended_their_flood() {
+    for (extra_ms, straggle_ms, seconds) in [(400, 3000, 4), (600, 4000, 3), (1000, 6000, 3)] {
+        let mut plant = Plant::default();
+        plant.run(2, [120; 2]);
+        plant.straggle_ms = 9000;
+        plant.run(8, [121; 2]);
+        (plant.extra_ms, plant.delay_ms, plant.straggle_ms) = (extra_ms, 100, straggle_ms);
+        plant.run(seconds, [121; 2]);
+        (plant.extra_ms, plant.delay_ms) = (30, 20);
+        let [a, _] = plant.run(8, [121; 2]);
+        assert!(a.refused == 0 && a.served > 8 * 121, "{extra_ms} ms: {a:?}");
+    }
+}
+
+#[test]
 fn an_idle_caller_forgets_the_queues_that_it_met() {
     let (mut window, at) = (Window::default(), |ms: u64| Time(ms * 1_000_000));
     window.on_lag(at(0), Duration::from_millis(400));
