@@ -2,12 +2,14 @@
 
 use crate::caller::Caller;
 use crate::roles::call;
+use selvedge_net::Paths;
 use selvedge_router::Tuning;
-use selvedge_types::net::{LONGEST_SEND_INTERVAL, LinkEvent};
+use selvedge_types::net::{Access, Frame, LONGEST_SEND_INTERVAL, LinkEvent};
 use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::{Refusal, RequestKind, Response};
-use selvedge_types::{Bytes, Duration, Generation, Hash, OpId, PeerId};
+use selvedge_types::request::{Refusal, Request, RequestKind, Response};
+use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, PeerId};
+use selvedge_view::Edit;
 
 impl Caller {
     /// Has a burst of calls answered at once, which opens the window to at least `size`.
@@ -66,6 +68,48 @@ fn requests_below_the_threshold_wait_while_few_do_or_it_is_brief_and_are_otherwi
         assert!(failures.into_iter().all(is_refusal));
     }
     assert!(caller.router.in_flight() <= room + 200, "the others are refused at once");
+}
+
+/// A caller whose one slot has no quorum.
+fn in_an_outage() -> Caller {
+    let mut caller = Caller::warm(3, 3, 1);
+    [1, 2].into_iter().for_each(|peer| caller.mark_down(PeerId(peer)));
+    caller
+}
+
+#[test]
+fn operations_that_wait_for_a_view_take_no_place_in_the_window() {
+    let mut caller = in_an_outage();
+    (0..500).for_each(|_| caller.submit(call()));
+    caller.submit(Operation::Get(Hash::of(b"another")));
+    caller.sent::<1>();
+}
+
+/// How many calls are sent as an outage ends, by a caller that has made 20 a second and whose host
+/// is `delay_ms` late.
+fn sent_after_an_outage(seconds: usize, delay_ms: u16) -> usize {
+    let mut caller = in_an_outage();
+    for _ in 0..20 * seconds {
+        caller.submit(call());
+        caller.wait(50);
+    }
+    caller.act(|router, cx| {
+        let mut paths = Paths::new(cx.rng, None, None, 1);
+        cx.sender.delay_ms = delay_ms;
+        let frame = Frame::new(cx.sender, &Request::new(OpId(0), RequestKind::Ping), Bytes::new());
+        paths.note_delays(cx, &frame.open().unwrap(), Access::Peer);
+        router.advise(cx, &mut paths);
+    });
+    let up = |peer| Edit::Up { peer: PeerId(peer), incarnation: Incarnation(1) };
+    caller.edit(vec![up(1), up(2)]);
+    caller.drain().len()
+}
+
+#[test]
+fn a_late_host_lets_the_backlog_of_a_long_outage_out_by_turns() {
+    assert!((60..70).contains(&sent_after_an_outage(12, 50)), "the last three seconds' go at once");
+    assert!(sent_after_an_outage(12, 0) >= 199, "a prompt host sends all");
+    assert_eq!(sent_after_an_outage(8, 50), 160, "all may still be served in time");
 }
 
 /// The failures of 20 operations in turn, at peers that refuse nearly everything, `late_ms` late.
