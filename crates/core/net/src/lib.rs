@@ -27,7 +27,7 @@ pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
 pub use nat::REPORT_WITHIN;
 pub use paths::{Delivery, Notice, Paths, Reach};
-pub use remote::{BUSY, Remotes, SlowStart, Verdict, upkeep_spacing};
+pub use remote::{BUSY, Remotes, SlowStart, Verdict, rest, upkeep_spacing};
 pub use rtt::{BaseRtt, Lateness, RttEstimator};
 pub use selvedge_datagram as datagram;
 pub use selvedge_line::{Allowance, congestion, fec};

@@ -96,6 +96,10 @@ impl Links {
         self.0.entry(peer).or_default().bypass_until = now + MEMORY;
     }
 
+    pub fn end_bypasses(&mut self) {
+        self.0.values_mut().for_each(|link| link.bypass_until = Time(0));
+    }
+
     pub fn is_bypassed(&self, now: Time, peer: PeerId) -> bool {
         self.0.get(&peer).is_some_and(|link| now < link.bypass_until)
     }

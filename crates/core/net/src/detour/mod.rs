@@ -7,7 +7,7 @@
 mod choice;
 
 use crate::{Forward, Leg, PathMessage, Remotes};
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 pub use choice::Origin;
 use choice::{Choice, SearchStep};
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
@@ -26,6 +26,10 @@ const REST: Duration = Duration::from_secs(1);
 const CRASH_NEWS: Duration = Duration::from_secs(1);
 /// A peer that is cut off from everyone must not answer that with a flood.
 pub const MOST_SEARCHES: usize = 16;
+/// A process of a large fabric that has sought so many members in vain, with no echo in between, is
+/// *cut off*. Its dials would all come through when the cut heals, so it makes few.
+const FUTILE_SEARCHES: usize = 8;
+pub const SEARCHES_IF_CUT_OFF: usize = 2;
 
 /// The way to a member whose link is in doubt.
 #[derive(Clone)]
@@ -60,12 +64,32 @@ pub struct Detours {
     mended: VecDeque<(Time, SocketAddr)>,
     /// The sender of the last frame that came directly from a member.
     pub last_heard: Option<Endpoint>,
+    /// Members that are up, and have been sought in vain since the last echo.
+    unfound: BTreeSet<PeerId>,
+    /// Until when that counts.
+    unfound_until: Time,
 }
 
 impl Detours {
     pub fn new(own: Endpoint) -> Detours {
-        let (paths, searches, mended) = Default::default();
-        Detours { own, paths, searches, mended, last_heard: None }
+        let (paths, searches, mended, unfound, unfound_until) = Default::default();
+        Detours { own, paths, searches, mended, last_heard: None, unfound, unfound_until }
+    }
+
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.unfound.len() >= FUTILE_SEARCHES && now < self.unfound_until
+    }
+
+    /// The member at `from` has echoed, by any way. If this process was cut off, that explains its
+    /// other doubts, and they end. A link that is still cut will fail again.
+    pub fn end_cut_off(&mut self, now: Time, from: SocketAddr) -> bool {
+        let was_cut_off = self.is_cut_off(now);
+        if was_cut_off {
+            self.paths.retain(|&to, path| to == from || path.via.is_some());
+            self.searches.retain(|to, _| self.paths.contains_key(to));
+        }
+        self.unfound.clear();
+        was_cut_off
     }
 
     /// Whether no link is in doubt.
@@ -96,6 +120,7 @@ impl Detours {
                 && (path.via.is_some() || view.is_up(path.peer))
         });
         self.searches.retain(|to, _| self.paths.contains_key(to));
+        self.unfound.retain(|&peer| view.is_up(peer));
     }
 
     /// Takes news of a link. False if it is no news to the other protocols, which go round it.
@@ -237,6 +262,12 @@ impl Detours {
             }
             if search.steps == STEPS {
                 cx.mark("detour-not-found");
+                if remotes.is_large && view.is_up(path.peer) {
+                    if core::mem::replace(&mut self.unfound_until, cx.now + MEMORY) <= cx.now {
+                        self.unfound.clear();
+                    }
+                    self.unfound.insert(path.peer);
+                }
                 (path.via, path.check_at) =
                     (None, cx.now + Backoff::new(REST, 4).wait(path.failures));
                 (path.failures, path.breaks) =
@@ -291,7 +322,8 @@ impl Detours {
 
     fn search_if_due(&mut self, now: Time, to: SocketAddr) {
         let is_due = self.paths.get(&to).is_some_and(|path| path.check_at <= now);
-        if is_due && self.searches.len() < MOST_SEARCHES {
+        let most = if self.is_cut_off(now) { SEARCHES_IF_CUT_OFF } else { MOST_SEARCHES };
+        if is_due && self.searches.len() < most {
             self.searches.entry(to).or_insert(Search {
                 steps: 0,
                 next: now,

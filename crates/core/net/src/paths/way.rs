@@ -48,6 +48,16 @@ impl Paths {
         if let Some(via) = self.detour(cx.now, view, peer) {
             return Way::Via(via);
         }
+        // It has asked, so it runs. After a cut, a link for each such answer would cost thousands of handshakes.
+        if !view.is_up(peer)
+            && self.remotes.is_large
+            && protocol == Protocol::Answer
+            && send.lane != Lane::Control
+            && !self.links.is_open(cx.now, peer)
+            && let Some(from) = self.direct_name(cx, view, peer, site, send)
+        {
+            return Way::Datagram(from);
+        }
         let (is_home, has_body) = (Some(site) == self.trunks.home, !send.frame.body.is_empty());
         let is_near = is_home || self.is_near(site);
         let is_measured = self.trunks.distance(site).is_some();

@@ -1,4 +1,4 @@
-//! A budget for the links that a process of a large fabric opens while hosts are late.
+//! A budget for the links that a process of a large fabric opens while hosts are late, or it is cut off.
 //!
 //! A handshake costs as much as some dozen frames. A site that comes back needs thousands, and all at
 //! once they would silence its hosts for longer than any pause.
@@ -30,6 +30,10 @@ pub struct Dials {
 }
 
 impl Dials {
+    pub fn is_empty(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
     /// Whether frames for `peer` wait for its turn.
     pub fn holds(&self, peer: PeerId) -> bool {
         self.wanted.iter().any(|it| it.peer == peer)
@@ -93,6 +97,11 @@ impl Dials {
     /// Drops the frames of a peer whose turn has not come in time.
     pub fn pop_overdue(&mut self, now: Time) -> Option<PeerId> {
         self.wanted.pop_front_if(|it| now - it.since >= DIAL_LIFE).map(|it| it.peer)
+    }
+
+    /// Drops all frames that wait, and gives their peers.
+    pub fn drop_all(&mut self) -> impl Iterator<Item = PeerId> {
+        self.wanted.drain(..).map(|it| it.peer)
     }
 
     pub fn deadline(&self) -> Time {

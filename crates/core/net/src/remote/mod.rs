@@ -205,7 +205,7 @@ impl Remotes {
 
 /// The time between two turns of work that nobody waits for, at this `delay`. It is next to nothing
 /// on a prompt host, and eight delays on a late one.
-fn rest(delay: Duration) -> Duration {
+pub fn rest(delay: Duration) -> Duration {
     (delay * 8).mul_f32(delay.div_duration_f32(LATE).min(1.0)).min(LONGEST_REST)
 }
 

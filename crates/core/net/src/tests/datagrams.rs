@@ -2,9 +2,11 @@
 
 use super::mesh::{Mesh, endpoint};
 use alloc::{boxed::Box, vec};
+use selvedge_types::net::Lane;
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, Rng};
+use selvedge_types::request::{Answer, RequestKind, Response};
+use selvedge_types::{Bytes, Incarnation, OpId, PeerId, Rng, ViewVersion};
+use selvedge_view::{Cause, Edit};
 
 /// Two peers of different sites.
 const FROM: usize = 0;
@@ -35,6 +37,22 @@ fn open() -> Mesh {
     mesh.send(FROM, endpoint(TO), question(900), Bytes::new());
     assert_eq!(mesh.run(1000).by_datagram, 1);
     mesh
+}
+
+#[test]
+fn a_peer_that_is_marked_down_is_answered_without_a_handshake() {
+    let mut mesh = Mesh::wide(36);
+    mesh.give_keys();
+    mesh.run(1000);
+    let (peer, incarnation) = (PeerId(TO as u32), Incarnation(2));
+    mesh.decide(Edit::Down { peer, incarnation, cause: Cause::Silent });
+    let answer = Answer { op: OpId(1), epoch: ViewVersion(1), response: Response::Absent };
+    // The first finds out whether datagrams reach that site.
+    let by_datagram = [(); 2].map(|()| {
+        mesh.at(FROM, |_, cx| cx.send(endpoint(TO), Lane::Data, &answer));
+        mesh.run(200).by_datagram
+    });
+    assert_eq!(by_datagram, [0, 1]);
 }
 
 #[test]

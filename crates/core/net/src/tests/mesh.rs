@@ -195,6 +195,11 @@ impl Mesh {
         self.peers[from].detours.via(address(to)).map(node_at)
     }
 
+    /// How many of `peer`'s links wait for a cut to heal.
+    pub fn stalled_links(&self, peer: usize) -> usize {
+        self.breaking.keys().filter(|(from, _)| *from == peer).count()
+    }
+
     /// What `peer` gives as `detours` in its status.
     pub fn reported(&self, peer: usize) -> usize {
         self.peers[peer].detours(self.net.now())
