@@ -587,6 +587,7 @@ impl Listed {
             startup_grace.advance(cx.now, hears_all && self.renewer.has_majority(cx.now))
         });
         if self.rhythm.look(cx.now, dcx) {
+            dcx.local_health.wear(cx.now);
             self.observer.on_look(cx, dcx, self.renewer.has_majority(cx.now));
             if self.rhythm.take_round(cx.now, dcx, self.prober.acknowledgement()) {
                 self.prober.on_round(cx, dcx);

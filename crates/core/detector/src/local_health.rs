@@ -20,18 +20,26 @@ pub(crate) struct LocalHealth {
     lag: Duration,
     /// The lag that the last two timers showed by themselves.
     latest: Duration,
-    /// When the last timer fired, and how late.
-    last: (Time, Duration),
+    /// How late the last timer fired.
+    last: Duration,
+    worn_at: Time,
 }
 
 impl LocalHealth {
     /// One late timer is a pause, which is over. It takes two in a row to show an overload.
     pub fn on_timer(&mut self, now: Time, late: Duration) {
-        let (then, was_late) = core::mem::replace(&mut self.last, (now, late));
-        let left = RECOVERY.saturating_sub(now - then).as_millis() as u32;
-        let worn = self.lag * left / RECOVERY.as_millis() as u32;
+        self.wear(now);
+        let was_late = core::mem::replace(&mut self.last, late);
         self.latest = late.min(was_late).saturating_sub(USUAL).min(MOST);
-        self.lag = self.latest.max(worn);
+        self.lag = self.latest.max(self.lag);
+    }
+
+    /// Lets time pass. A peer that frames keep awake does its work early, and no timer of its may fire.
+    pub fn wear(&mut self, now: Time) {
+        let then = core::mem::replace(&mut self.worn_at, now);
+        let left = RECOVERY.saturating_sub(now - then).as_millis() as u32;
+        self.lag = self.lag * left / RECOVERY.as_millis() as u32;
+        self.latest = self.latest.min(self.lag);
     }
 
     /// What that adds to an exchange, which takes up to eight hops with its handshakes.

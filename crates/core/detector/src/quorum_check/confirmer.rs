@@ -82,15 +82,18 @@ impl Confirmer {
 
     /// A peer with no ordinary proof would only add to the load that may have cost it that.
     pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, grade: Grade, has_majority: bool) {
-        let now = cx.now;
+        // The delegate may wait for its own turn to ask, and so may each group's.
+        let (now, timeout) = (cx.now, dcx.hedge() * 4);
+        // It may have been over ten seconds as the question left, for a lag that has worn off since.
+        if let Some(asked) = self.asked.filter(|_| has_majority) {
+            self.next_ask = self.next_ask.min(asked + timeout + dcx.spacing());
+        }
         if now < self.deadline() {
             return;
         }
         if self.wanted.is_some_and(|wanted| now - wanted > PROOF_LIFE) {
             self.wanted = self.needed.filter(|_| self.needed > self.current_at);
         }
-        // The delegate may wait for its own turn to ask, and so may each group's.
-        let timeout = dcx.hedge() * 4;
         self.next_ask = now + if has_majority { timeout + dcx.spacing() } else { dcx.hedge() };
         if self.wanted.is_some() && has_majority {
             self.asked = Some(now);

@@ -153,3 +153,37 @@ fn a_delegate_that_refuses_the_dial_is_not_waited_for() {
         assert_eq!(confirmed(&mut fabric, &site[..1], 700), 1, "{victim}");
     }
 }
+
+#[test]
+fn a_question_that_a_starved_peer_put_in_vain_is_repeated_as_its_lag_wears_off() {
+    let (view, me) = (Fabric::new(SHAPES[1], 1).view, PeerId(7));
+    let (mut detector, mut rng) = (Detector::new(Tuning::default()), Rng::new(1));
+    [900, 1000].into_iter().for_each(|at| detector.on_timer(Time(0) + ms(at), ms(400)));
+    let mut questions = Vec::new();
+    for millis in (1000..8000).step_by(5) {
+        let (now, mut out, probe) = (Time(0) + ms(millis), Outputs::default(), Probe::default());
+        let (sender, rng) = (Sender::default(), &mut rng);
+        let cx = &mut Cx { now, wall_ms: millis, sender, rng, probe: &probe, out: &mut out };
+        match millis {
+            1000 => detector.on_view(cx, view.clone(), Some(me)),
+            1100 => detector.want_contact(cx),
+            _ => {}
+        }
+        detector.flush(cx);
+        for send in std::mem::take(&mut cx.out.sends) {
+            match send.frame.open().unwrap().message().unwrap() {
+                DetectorMessage::Reach(_) => questions.push(millis),
+                DetectorMessage::Prove { stamp, .. } => {
+                    let roster = postcard::from_bytes(&[view.roster_len() as u8, 0]).unwrap();
+                    let proof = DetectorMessage::Proven { stamp, lead: ms(0), roster };
+                    let sender = Sender { peer: view.peer_at(send.to), ..sender };
+                    let frame = Frame::new(sender, &proof, Bytes::new());
+                    detector.on_frame(cx, send.to, frame.open().unwrap()).unwrap();
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(matches!(questions[..], [1100, 3000..7000, ..]), "{questions:?}");
+    assert!(detector.timeout_slack() < ms(800), "all its work was early, so no timer has fired");
+}
