@@ -50,13 +50,16 @@ impl Bill {
         }
     }
 
-    /// Notes that `peer` has no credit left, and says whether the write can go on. It does after the first
-    /// such word, which may come before the others have charged.
-    pub fn on_denied(&mut self, peer: PeerId) -> bool {
-        let is_first = !core::mem::replace(&mut self.was_denied, true) && self.holders.is_empty();
-        let was_last = self.holders[..] == [peer];
+    /// Whether the write can go on without `peer`, which has no credit left. The first such word may come
+    /// before the others have charged.
+    pub fn can_spare(&self, peer: PeerId) -> bool {
+        !self.was_denied && self.holders.is_empty()
+            || self.holders[..] != [peer] && 2 * self.payers.len() > self.shares.into()
+    }
+
+    pub fn spare(&mut self, peer: PeerId) {
+        self.was_denied = true;
         self.holders.retain(|it| *it != peer);
-        is_first || !was_last && 2 * self.payers.len() > self.shares.into()
     }
 
     /// So many of so many shares, if any are left.
