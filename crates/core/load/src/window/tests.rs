@@ -213,3 +213,21 @@ fn a_caller_that_swamps_its_own_host_is_still_refused() {
     let [a, b] = plant.run(60, [4000; 2]);
     assert!(a.served + b.served > 119_000 && a.slowest_ms.max(b.slowest_ms) < 500, "{a:?} {b:?}");
 }
+
+#[test]
+fn a_cold_window_closes_on_a_queue_that_no_host_reports() {
+    let room_after = |round_trip_ms, took_ms: u64| {
+        let (mut window, mut now) = (Window::default(), Time(0));
+        window.start_cold(now);
+        for _ in 0..10 {
+            let ticket = window.enter(now).unwrap();
+            now = now + Duration::from_millis(took_ms);
+            let (round_trip, delay) = (Duration::from_millis(round_trip_ms), Duration::ZERO);
+            let served =
+                Served { by: PeerId(0), round_trip, delay, own_delay: delay, has_worked: false };
+            window.on_served(now, ticket, served);
+        }
+        core::iter::from_fn(|| window.enter(now)).count()
+    };
+    assert_eq!([room_after(50, 60), room_after(0, 300), room_after(50, 300)], [14, 14, 4]);
+}
