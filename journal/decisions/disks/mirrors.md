@@ -82,7 +82,20 @@ These are from a release build with the first change and without the second. The
 | 100,000 files, SeaweedFS | Mirror | 76.6 | 6.4 | 213 |
 
 With the second change, one run of 100,000 files against nginx took the owner 72 MiB and 28.2 s, in a development build, and its tree was not compared.
-Against SeaweedFS the small files have met neither the rival nor a kill. The large ones met both later, under a higher load than their first run.
+The large files met the rival and a kill at SeaweedFS later, under a higher load than their first run.
+
+## Small files from SeaweedFS
+
+`bench/mirror.py` had 100,000 files of 300 MB in 200 folders, five peers and a release build of 6f3395fd. SeaweedFS shared their four cores, on a machine whose load was over 120. These are single runs, and every byte was right.
+
+| Way | Seconds | Each peer's most memory beyond idle, MB |
+|---|---|---|
+| rclone with eight transfers, then `publish` | 46.9 | 30 to 41 |
+| Mirror | 53.2 | 21 to 54 |
+| Mirror, with its owner killed and eleven paths changed after 15 s | 61.4 | 28 to 53 |
+
+Memory is well within 200 MB. **The mirror is 13% slower, and 31% with the troubles,** which the rival is spared. The gap is about one more pass over the listing, which took 6.4 s above. The rival makes none, so it does not know that the origin stood still.
+That was inferred, and not profiled. A pass lists one folder after another, and listing a few ahead might win most of it back. It was not built: each listing may hold a million names, so it needs a bound on their memory first.
 
 ## In the simulator
 
