@@ -36,6 +36,9 @@ The 13.7 s are [another bug](a-busy-peers-lag-never-wore-off.md), which was mend
 
 **The price.** Where hosts stay busy, requests that were made in the cut now fail in place of later ones. With 248 peers as many fail as before, but all of them are from the cut. Requests that are made in the first four seconds after the heal still take up to 4 s, and 8 s with 528 peers.
 
+**Live,** 54 peers in six sites had real packets dropped for 12 s, at 1,200 requests a second, in the dev profile on four cores that tests also used. These are single runs. The p99 was under a second from 4 s after the heal before, and from 3 s after.
+Neither failed a request that was made after the heal. Of those made in the cut, 831 failed before and 1,232 after, the stranded included.
+
 ## Each by itself
 
 These are single runs of the 248 peers, with earlier forms of the rules behind switches. Without the window's mend, whether one client locks up is chance, so the second column is noisy.
