@@ -47,6 +47,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Network
 
+- [A returned gateway's first requests](decisions/network/a-returned-gateways-first-requests.md)
 - [Addresses that change](decisions/network/changing-addresses.md)
 - [Hot chunks stay in the caller's memory](decisions/network/chunks-in-the-caller.md)
 - [Congestion control between sites](decisions/network/congestion-control.md)
@@ -195,6 +196,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
 - [The twentieth, by cause](measurements/the-twentieth-by-cause.md)
+- [Wake-ups, packets and memory, counted](measurements/wake-ups-packets-and-memory.md)
 - [What is left of a request](measurements/what-is-left-of-a-request.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
@@ -290,6 +292,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A test killed a founder before its admission](bugs/checks/a-founder-was-killed-before-its-admission.md)
 - [A holder that missed a chunk cost a quota nothing](bugs/checks/a-missed-share-of-a-quota.md)
 - [A probation outlasted the simulator's audit](bugs/checks/a-probation-outlasted-the-audit.md)
+- [A repeat paid nothing of a quota](bugs/checks/a-repeat-paid-nothing.md)
 - [A repeated write awaited no receipt from a holder that had returned](bugs/checks/a-repeated-write-awaited-no-receipt.md)
 - [A test lent its clock to every thread](bugs/checks/a-test-lent-its-clock-to-all-threads.md)
 - [A witness's answer was judged as it left](bugs/checks/a-witness-was-judged-as-it-left.md)
@@ -365,11 +368,15 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Datasets
 
+- [A cache sent a whole file for each range](bugs/datasets/a-cache-sent-all-for-each-range.md)
 - [A fast clock kept a dataset's change young](bugs/datasets/a-fast-clock-kept-a-change-young.md)
 - [A fetch followed the link that the one before it had made](bugs/datasets/a-fetch-followed-its-own-link.md)
 - [A fetched name changed its kind](bugs/datasets/a-fetched-name-changed-its-kind.md)
 - [A late untag undid a later tag](bugs/datasets/a-late-untag-undid-a-later-tag.md)
+- [A leftover passed for an edit](bugs/datasets/a-leftover-passed-for-an-edit.md)
+- [A mirror that fetches on a miss got stuck](bugs/datasets/a-mirror-that-fetches-on-a-miss-got-stuck.md)
 - [A miss was taken for an absence](bugs/datasets/a-miss-taken-for-an-absence.md)
+- [Python could not read large files with a named token](bugs/datasets/a-named-token-got-no-lists.md)
 - [A resumed download of `latest` joined two versions](bugs/datasets/a-resumed-latest-was-spliced.md)
 - [A retired version read as zeros](bugs/datasets/a-retired-version-read-as-zeros.md)
 - [A file that was being saved was left out](bugs/datasets/a-saved-file-was-left-out.md)
@@ -410,6 +417,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One catalog hid all datasets](bugs/datasets/one-catalog-hid-all-datasets.md)
 - [The fetch of one file did not resume](bugs/datasets/one-file-did-not-resume.md)
 - [pip took a page for a whole folder](bugs/datasets/pip-took-a-page-for-a-folder.md)
+- [Python could not tell a slow gateway from a hung one](bugs/datasets/python-could-not-tell-slow-from-hung.md)
 - [Python's `publish` never ended](bugs/datasets/python-published-for-ever.md)
 - [Python's ranges of datasets were unchecked](bugs/datasets/python-ranges-were-unchecked.md)
 - [Python took names for text](bugs/datasets/python-took-names-for-text.md)
@@ -500,7 +508,9 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Network
 
+- [A busy peer's lag never wore off](bugs/network/a-busy-peers-lag-never-wore-off.md)
 - [A confirmation of the view never gained priority](bugs/network/a-confirmation-never-gained-priority.md)
+- [A healed cut swamped its hosts](bugs/network/a-healed-cut-swamped-its-hosts.md)
 - [A home's late start renewed a read's 10 s](bugs/network/a-homes-late-start-renewed-a-read.md)
 - [A pause passed for a shortage](bugs/network/a-pause-passed-for-a-shortage.md)
 - [A read of very late holders never gained priority](bugs/network/a-read-never-gained-priority.md)
@@ -528,9 +538,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Repair's own bursts excused the queue that it met](bugs/network/repair-excused-its-own-queue.md)
 - [Repair remembered a shorter route](bugs/network/repair-remembered-a-shorter-route.md)
 - [Repair took a standing queue for the distance](bugs/network/repair-took-a-standing-queue-for-distance.md)
+- [Silence passed for a full line](bugs/network/silence-passed-for-a-full-line.md)
 - [Small writes clogged a new client's line](bugs/network/small-writes-clogged-a-new-clients-line.md)
 - [A stray datagram panicked a dev build](bugs/network/stray-datagram-panics-a-dev-build.md)
 - [Thin lines passed for busy hosts](bugs/network/thin-lines-passed-for-busy-hosts.md)
+- [Two causes that misled](bugs/network/two-causes-that-misled.md)
 - [Two clients shared a UDP port](bugs/network/two-clients-shared-a-port.md)
 - [Two moments in a queue renewed a read's 10 s](bugs/network/two-moments-in-a-queue-renewed-a-read.md)
 - [Votes strained their proposer](bugs/network/votes-strained-their-proposer.md)
@@ -740,6 +752,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Each starved peer got a view of its own](bugs/views/a-view-for-each-starved-peer.md)
 - [Absent peers kept their addresses, and the fabric had no majority](bugs/views/absent-peers-kept-their-addresses.md)
 - [A peer answered for the member whose address it had taken](bugs/views/answers-from-a-peer-at-anothers-address.md)
+- [Blank clones let their originals in](bugs/views/blank-clones-let-their-originals-in.md)
 - [A peer woke and took a sound peer down](bugs/views/convictions-that-waited-in-a-paused-peer.md)
 - [A copy from a fabric of one forked the views](bugs/views/copy-from-a-fabric-of-one.md)
 - [Crashed originals passed for old copies of their clones](bugs/views/crashed-originals-passed-for-old-copies.md)
