@@ -97,7 +97,8 @@ def capped(tmp_path: Path) -> Iterator[Fabric]:
 
 def test_python_waits_for_a_file_that_its_gateway_still_passes_on(capped: Fabric) -> None:
     """A gateway takes several parts at once, and reads no more until one has crossed its line."""
-    data = random.Random(1).randbytes(20 << 20)
+    # A smaller file fits in the sockets and the gateway.
+    data = random.Random(1).randbytes(32 << 20)
     name = Client([capped.url(0)], capped.token, timeout=2, patience=0).put_file(io.BytesIO(data))
     is_same = b"".join(Client([capped.url(1)], capped.token).read_file(name)) == data
     assert is_same
