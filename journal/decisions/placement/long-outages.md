@@ -36,9 +36,39 @@ With that floor the p99 is about twice a warm calm one, and over it in some stre
 - **Sources took more than their disks could do in time.** Timeouts turned 10,000 searches to another source, in 76,000 bodies. The disk's backlog assumed that spare work gets a third of the time, where it may get a ninth. It now uses the measured pace. With the allowance too there were 82 at most.
 - **Receivers browsed in vain.** One that wanted three slots of a source's 49 had its segments listed, to fetch in the disk's order what lies megabytes apart. That took a tenth of the simulator's time. It now needs an eighth of the source's slots.
 
-## What was not run
+## The two hours
 
-`scenarios/terabytes.toml` itself was stopped after 67 of its 125 minutes, with repair under way, and gave no report. So no outage of two hours has run to its end. The two hours that `docs/capacity.md` gives for a site's replacement are 18 GB a machine at the rate above.
+`scenarios/terabytes.toml` itself was stopped after 67 of its 125 minutes. `long-outage.toml`, with a tenth of its chunks, ran to its end on `6f3395fd` and seed 6301, in 27 minutes and 3.5 GB. No promise broke. Its 418 moves fetched 835,000 bodies, where the site alone holds 430,000: it was not copied there and back in full, but two hours' writes are a fifth of so small a store.
+
+| Phase at full load | Reads' p99, ms | Writes' p99 | Failed |
+|---|---|---|---|
+| Cold caches, and the site's loss | 280 | 495 | 0 |
+| Its replacement begins | 306 | 578 | 1 |
+| It returns, and its slots move back | 197 | 392 | 325 |
+
+All 325 were the returned site's own clients', refused for a full line from 23 to 33 s after the return, as its slots began to move back.
+
+Three short runs with small slots showed nothing. So we looked at what grows with a slot: its names. Only a range that *lacked* 128 to 2,048 names was paced, and was charged for those alone. But a holder lists all of a range that lacks an eighth. The returned site lacked 30 in each range of 165, so by counting about 37 MB of names came unpaced. Nor was a slot of up to 2,048 names ever paced, since the first answer listed it whole.
+
+Now a slot that lacks 128 names is first split, which tells the asker the sizes, and every later question is charged what its answer will take. That costs such a slot one round trip.
+`busy-lines-return.toml` has such a return. In the five seconds after it, the median of each second's p99 of reads was 1,391 ms, and is now 227, beside a calm 207. That is one seed, with the next section's change too, and neither run failed a request. **The two hours were not run again.**
+
+## The floor, again
+
+On fresh seeds the floor of 768 KiB/s missed twice the calm p99 more often than not. These are `slowdown_percent` in `busy-lines-repair.toml`, on seeds 6312 to 6314.
+
+| Floor, KiB/s | Growth in a calm period | Late probes that are a strain | Slowdown, % | Bodies in 55 s |
+|---|---|---|---|---|
+| 768 | 1/8 | Half | 214, 205, 278 | 38,000 |
+| 768 | 1/32 | A quarter | 200, 215, 204 | 30,000 |
+| 384 | 1/32 | A quarter | 165, 178, 208 | 21,500 |
+| **384** | **1/32** | **Half** | 180, 164, 202 | 22,000 |
+
+The higher floor had been chosen for a lost host, whose slot would take 52 minutes at 384. But then few of a site's peers fetch. So peers that no move brings a slot now lend their floors, up to four to one peer, and the site's sum stays the same. That was not measured by itself: no scenario loses one host on lines so busy that the floor counts.
+The allowance still grows by an eighth until its first strain, or a long list of names would take 45 s to reach a fast line's speed.
+
+With the names' pacing too, [ten other seeds](../../measurements/the-goals-for-moving-data.md) went from a median of 211% to 141%.
+**The price:** repair on busy lines fell from 5.6 to 3.1 MB/s a machine. A lost host took 360, 235 and 246 s in its scenario, where it had taken 223, 214 and 266.
 
 ## What stands in the way
 
