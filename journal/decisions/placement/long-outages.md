@@ -38,7 +38,7 @@ With that floor the p99 is about twice a warm calm one, and over it in some stre
 
 ## The two hours
 
-`scenarios/terabytes.toml` itself was stopped after 67 of its 125 minutes. `long-outage.toml`, with a tenth of its chunks, ran to its end on `6f3395fd` and seed 6301, in 27 minutes and 3.5 GB. No promise broke. Its 418 moves fetched 835,000 bodies, where the site alone holds 430,000: it was not copied there and back in full, but two hours' writes are a fifth of so small a store.
+`scenarios/terabytes.toml` itself was stopped after 67 of its 125 minutes. `long-outage.toml`, with a tenth of its chunks, ran to its end on `6f3395fd` and seed 6301, in 27 minutes and 3.5 GB. No promise broke. Its 418 moves fetched 835,000 bodies. By counting, the site's 430,000, the two hours' writes and the moves that only rebalance make about 640,000. The way back took half an hour, so perhaps leftovers were deleted after their ten minutes, and fetched again. That was not traced.
 
 | Phase at full load | Reads' p99, ms | Writes' p99 | Failed |
 |---|---|---|---|
