@@ -213,3 +213,8 @@ And do requests go on failing after a healed cut at that size too? One machine h
 After the healed cut, the fabric did not recover in the 18 s that were left. Machines passed twice their calm packets, and the median one was 3 to 13% idle.
 
 The report also flagged 277 peers as silent since the last view. That view came at second 76.4, and each machine's records were copied when its own client ended, which for half of them was by 76.5. Copy records only when every client has ended.
+
+## The fifth question, written before the machines were started
+
+Those records led to mends for a healed cut and for a returning site, which only the simulator has tried. Do they hold on the same 280 machines of one core?
+And does the full size now meet the worst second, twice in a row, with the build that `cargo install` gives? Only there do 300 peers return at once.
