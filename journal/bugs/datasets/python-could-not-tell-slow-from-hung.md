@@ -16,3 +16,4 @@ The second row has an end, since behind a balancer another gateway may answer fo
 **Not chosen.** Giving each block the time of all that is under way needs no question, but a hung gateway would then hold a large upload for 45 s or more. Interim answers would say the same on the one connection, but hyper sends none, and proxies drop them.
 
 **Tests.** Three in `test_slow_line.py`. The first has a line of 16 Mbit/s and a `timeout` of 2 s, so that it can wait for the whole file. The expected failure that it replaces had 1 Mbit/s and 12 s, where the file takes too long for that. With 20 MiB the new test passed on the old client too, since so much fits in the sockets and the gateway. With 32 MiB that client fails each time.
+Once, at 1 Mbit/s and the default `timeout`, the old client gave up within 16 s, and the new one stored the 32 MiB in 310 s.

@@ -12,6 +12,17 @@ With the load paused for 28 s they ended, and the peer went from 56 to 19 MB.
 
 Afterwards the same load gave 35 MB at minute 10, beside 41 before, and the threads came and went. That run was too short to show a level.
 
+**The level** showed in a run of 80 minutes on `6f3395fd`, with 496,000 requests, 2,536 publications and 231 faults, and no wrong answer. These two peers never restarted:
+
+| Minutes up to | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 77 |
+|---|---|---|---|---|---|---|---|---|
+| Median MB, first peer | 40 | 45 | 47 | 53 | 54 | 51 | 52 | 48 |
+| The second | 42 | 45 | 46 | 50 | 56 | 56 | 56 | 49 |
+| Most open files, first peer | 59 | 60 | 63 | 68 | 74 | 79 | 81 | 83 |
+
+Memory was level from minute 40, and no reading passed 62 MB. The open files were the cache's, and stopped rising once its 16 MiB were full. Near minute 68 the role journals compacted, and the load then paused for 32 s. Memory fell to 45 MB, and was at 50 and 52 ten minutes later.
+What the 8 MB between minutes 20 and 50 were is not traced, and growth of under 0.1 MB a minute would not have shown. The load read nothing over `/d/`, whose pages have a budget of their own.
+
 **Wrong guesses.** The history of views, the catalogs' receipts and the journal's index all grow with publications. None was among the largest dozen allocations. A first rerun of the soak did grow without end, by 27 MB of chunks a minute, because it sent no stamps and so dropped no pin.
 
 **Test.** `a_trickle_of_reads_keeps_no_thread_for_good`.
