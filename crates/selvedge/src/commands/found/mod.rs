@@ -60,15 +60,15 @@ pub fn run(Args { dir, seeds, wait }: Args, _: &Program) -> Result<ExitCode> {
             addresses: [addresses, seeds].concat(),
             wait,
         };
-        let (id, view) = match recorded {
-            Some(order) => order,
+        let ((id, view), round) = match recorded {
+            Some(order) => (order, founders.round().await),
             None => {
-                let view = founders.meet(&plan).await?;
+                let (view, round) = founders.meet(&plan).await?;
                 check_size(&view)?;
-                papers.save_order(random(), &view)?
+                (papers.save_order(random(), &view)?, round)
             }
         };
-        founders.tell(id, &view, &papers).await.map(|()| view)
+        founders.tell(id, &view, &papers, round).await.map(|()| view)
     });
     let output = Output { json: false };
     match founded {
@@ -162,12 +162,13 @@ impl Founders {
         round
     }
 
-    /// Waits for the founders, and gives the first view that names their disks.
-    async fn meet(&self, plan: &View) -> Result<View> {
+    /// Waits for the founders. Gives the first view that names their disks, and the round that met them.
+    async fn meet(&self, plan: &View) -> Result<(View, Round)> {
         let (began, needed) = (Instant::now(), Quorum::of(plan.roster_len()).in_doubt());
         let (mut most, mut grew) = (0, began);
         loop {
-            let Round { waiting, bound, .. } = self.round().await;
+            let round = self.round().await;
+            let Round { waiting, bound, .. } = &round;
             self.check_refusals()?;
             if let Some((name, history)) = bound.first_key_value() {
                 bail!("{name} belongs to {history} already, so there is nothing to found");
@@ -181,10 +182,11 @@ impl Founders {
                 if !missing.is_empty() {
                     eprintln!("warning: going on without {}, to join later", list(&missing));
                 }
-                return Ok(plan.founded_on(|_, member| match waiting.get(&member.name) {
+                let view = plan.founded_on(|_, member| match waiting.get(&member.name) {
                     Some((founder, _)) => founder.clone(),
                     None => member.on_disk(Incarnation(random())),
-                }));
+                });
+                return Ok((view, round));
             }
             ensure!(
                 !is_late,
@@ -195,8 +197,15 @@ impl Founders {
         }
     }
 
-    /// Gives `view` to the disks that it names, until the fabric has a majority.
-    async fn tell(&self, id: u64, view: &View, papers: &Papers<'_>) -> Result<()> {
+    /// Gives `view` to the disks that it names, until the fabric has a majority. It begins with those
+    /// that `round` has found, since another would dial thousands again.
+    async fn tell(
+        &self,
+        id: u64,
+        view: &View,
+        papers: &Papers<'_>,
+        mut round: Round,
+    ) -> Result<()> {
         let (began, history) = (Instant::now(), History::founded(id));
         // Only a peer can tell whether it has the disk, since each of its starts has another id.
         let refusal = async |address| {
@@ -210,7 +219,7 @@ impl Founders {
         };
         let mut refused = BTreeSet::new();
         loop {
-            let Round { waiting, bound, has_majority } = self.round().await;
+            let Round { waiting, bound, has_majority } = round;
             if let Some((name, other)) = bound.iter().find(|it| *it.1 != history) {
                 bail!("{name} belongs to {other}, and not to {history}");
             }
@@ -240,6 +249,7 @@ impl Founders {
                 bail!("the founders have the order, but no majority yet. See `selvedge status`");
             }
             tokio::time::sleep(PAUSE).await;
+            round = self.round().await;
         }
     }
 }
