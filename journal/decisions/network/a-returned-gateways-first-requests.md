@@ -39,9 +39,12 @@ Single simulated runs on seed 1. The p99 is in ms, for each second from the retu
 | 1 and 3 | 1,440; 590; 580; 390 | 275 |
 | 1, 3 and 4 | 1,430; 580; 410; 270 | 26 |
 | **All** | 1,450; 570; 390; 250 | 22 |
-| All, on seed 2 | 1,320; 500; 330; 220 | 10 |
+| All, on `a974c4e8` | 1,500; 630; 470; 240 | 57 |
+| Seed 2: nothing | 1,820; 810; 1,260; 1,300 | 663 |
+| Seed 2: all | 1,320; 500; 330; 220 | 10 |
+| Seed 2: all, on `a974c4e8` | 1,310; 550; 440; 230 | 35 |
 
-The first alone made things worse, since the waits had been holding the hedges back. The second shows no gain here, where most peers have been admitted for 0.3 s when their first request comes. On the machines, where admission took longer, the request was probably there first.
+So the first second is at the goal in the breakers' worst phase, and not well under it. The first change alone made things worse, since the waits had been holding the hedges back. The second shows no gain here, where most peers have been admitted for 0.3 s when their first request comes. On the machines, where admission took longer, the request was probably there first.
 
 **What failed.**
 
@@ -57,3 +60,9 @@ The first alone made things worse, since the waits had been holding the hedges b
 - Of the 1.4 s that remain, the model's first second has 0.5 s before any request is let through, and the rest is the backlog at what a host can receive.
 - A peer is admitted 0.7 to 1.3 s after its start. Serving one request before that would let the backlog in about 0.3 s sooner. It was not tried.
 - **Readiness** was left at 20 s. On the one-core machines six of the site's were 0 to 29% idle from second 30 to 45, and the p99 of those seconds was 0.4 to 2.9 s, so a quicker pace would cost requests. Catching up must first get cheaper: comparisons, fetches and `NotReady` all take the trunk, and were a sixth of the site's frames.
+
+## The founding
+
+On the 280 machines, the first of 1,120 founders had the first view after 3.0 s, and the last after 5.8 s. The view that admits them came at 6.6 s, and half were ready at 8.3 s.
+`found` met every founder, recorded the order, and then met them all again before it told any. It keeps 512 links, so the second round dialled most of them again. It now tells those whom its last round has found.
+By the count of dials, that should spare a third of the first 3 s there, and nearly half of the first 5.7 s at full size. It was not measured. What remains is a round of 256 dials at a time, and a view that spreads by one greeting a second.
