@@ -70,6 +70,37 @@ Each site took about 25 s among 200 peers. An idle machine has not been tried, b
 Sixty sites would miss it anyway. The remedy is several sites in a turn, which needs sites that share no slot.
 On the 50 peers, `spins`, `migrates` and `dies` halted after 44, 7 and 10 s, and a live bug was replayed after 100,000 further calls and its owner's death. On the 200, `spins` halted after 50 s, and all 400 roles served after the `undo`.
 
+A later run on the 200, with 200 requests a second and 2,000 chunks preloaded, had all three: they halted after 52, 12 and 18 s, at the canary, and all 400 roles served after each `undo`.
+The live bug was replayed after 100,301 further calls and its owner's death, in a process with no network on the same machine. None of the load's 66,000 requests failed.
+
+## Where a turn's time goes
+
+These are from the peers' logs and from the verdict of health, read five times a second.
+
+| Step | Live, 200 peers on four busy cores | Simulated, with a core for each peer |
+|---|---|---|
+| The hosts hear of their turn, and the peers stop | 1 to 5 s | Under 2 s |
+| They start, and a view admits them | 3 to 6 s, since views come 3 s apart while any peer is late | Under 1 s |
+| They catch up, the verdict shows it, and the role hears that | 15 to 20 s | About 22 s, and now 14 |
+
+The guess had been the orderly stop. But the time goes into catching up, though there is next to nothing to fetch. A returned peer must compare with nearly every other, and asks one each 20 ms, or each 200 ms while it has roles to activate. It also rests after each that is late.
+That pace suits a fabric in which *every* peer asks. So after an orderly stop, and while at most a tenth of the members are away or catching up, it now asks ten times as fast and rests a tenth as long. Its fellows get no more questions than the old pace allowed. Returns from a crash or a loss of power keep their pace.
+
+| | Before | After |
+|---|---|---|
+| Simulated, 200 peers in 20 sites, 500 requests a second: a site's turn, over 8 and 11 turns of one seed | 24.8 s | 16.0 s |
+| Live, a release build, four cores that were nine tenths busy: a turn with no fault | About 25 s, at 200 requests a second | 22 to 29 s, at 400 |
+
+**So no gain has been shown live, and five minutes are still missed.** That run had 2.7% of the small main job's rate, and was ended for lack of room after 13 sites had begun in 396 s, so its failed requests were not counted. The whole would have taken nearly 600 s again.
+The rests after late fellows probably still rule there. No run of the old build was made beside it. Even 16 s a site come to over six minutes with the soak.
+
+| Other option | Verdict |
+|---|---|
+| Several sites in a turn | With 65,536 slots every two sites share some, unless regions keep them apart |
+| The next turn begins once the last site is admitted | About 6 s a site, which might just meet the goal. But a slot's newest writes would then be on one running holder. Not built |
+| Hosts' own word that they are ready, in place of the verdict | About 3 s a site. Not built |
+| Fetching the program ahead | All hosts already fetch it at the start, and the canary waits only for its own |
+
 ## Not done
 
 - Replaying captured turns on the new build before it is shipped, which would find a migration's bugs while it can still be undone.
