@@ -137,7 +137,7 @@ impl Hot {
     /// Takes the rates of the last two spans. Returns the heat if it is to be announced.
     fn review(&mut self, now: Time, [last, rate]: [u32; 2], is_busy: bool) -> Option<Heat> {
         let (at, had) = (|rate| heat_at(self.heat.role, rate, self.scale), self.heat.gatherers);
-        if 3 * at(rate).gatherers > 2 * had {
+        if 3 * u32::from(at(rate).gatherers) > 2 * u32::from(had) {
             self.needed = now;
         }
         if rate >= COOL_RATE {
@@ -168,8 +168,14 @@ fn interval_of(gatherers: u32) -> Duration {
     PACKET_SPACING * (gatherers + gatherers.min(FIRST_GATHERERS)) / 2
 }
 
+/// The rate that so many gatherers are meant for. Calls that came at one instant have no finite rate,
+/// and a heat may come from the network, so neither figure has a bound.
+fn rate_for(gatherers: u32, scale: u32) -> u32 {
+    (gatherers * GATHERERS_SHARE).saturating_mul(scale)
+}
+
 fn heat_at(role: u64, rate: u32, scale: u32) -> Heat {
-    let gatherers = rate.div_ceil(GATHERERS_SHARE * scale).clamp(FEWEST_GATHERERS, MOST_GATHERERS);
+    let gatherers = rate.div_ceil(rate_for(1, scale)).clamp(FEWEST_GATHERERS, MOST_GATHERERS);
     let interval = interval_of(gatherers) / scale;
     Heat { role, gatherers: gatherers as u16, interval_ms: interval.as_millis().max(1) as u16 }
 }
@@ -196,8 +202,8 @@ impl Role {
     fn surge(&mut self, now: Time, arrived: Time) -> Option<u32> {
         let (calls, least) = match self.hot {
             Some(Hot { heat, scale, .. }) => {
-                let meant = u32::from(heat.gatherers) * GATHERERS_SHARE * scale;
-                (meant / 2, SURGE_TIMES * meant)
+                let meant = rate_for(heat.gatherers.into(), scale);
+                (meant / 2, meant.saturating_mul(SURGE_TIMES))
             }
             None => (SURGE_CALLS, SURGE_RATE),
         };
@@ -293,9 +299,9 @@ impl Meter {
         {
             cx.mark("role-surges");
             let scale = role.hot.map_or(role.rate / SLOW_MACHINES_RATE, |hot| hot.scale).max(1);
-            let most = SURGE_GATHERERS * GATHERERS_SHARE * scale;
+            let most = rate_for(SURGE_GATHERERS, scale);
             let meant = match role.hot {
-                Some(_) => rate.clamp(most, 2 * most),
+                Some(_) => rate.clamp(most, most.saturating_mul(2)),
                 None => rate.saturating_mul(SURGE_GROWTH).min(most),
             };
             let heat = heat_at(point, meant, scale);
@@ -334,5 +340,24 @@ impl Meter {
         is_owner
             .then_some(heat)
             .inspect(|heat| cx.mark(if heat.is_hot() { "role-is-hot" } else { "role-cools" }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_inherited_heat_and_no_rate_overflows() {
+        let now = Time::default() + Duration::from_secs(100);
+        for (gatherers, interval_ms) in [(1, 0), (12, 1), (u16::MAX, 0), (u16::MAX, u16::MAX)] {
+            let mut hot = Hot::inherited(now, Heat { role: 1, gatherers, interval_ms });
+            let burst = Tally { since: now, calls: u32::MAX };
+            let mut role = Role { burst, is_crowded: true, hot: Some(hot), ..Role::default() };
+            assert_eq!(role.surge(now, now), None, "a backlog is no surge");
+            let heat = hot.review(now + SHRINKS_AFTER, [u32::MAX; 2], true).unwrap();
+            assert!(heat.is_hot());
+        }
+        assert_eq!(rate_for(SURGE_GATHERERS, u32::MAX / SLOW_MACHINES_RATE), u32::MAX);
     }
 }
