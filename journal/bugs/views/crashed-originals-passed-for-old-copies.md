@@ -18,7 +18,7 @@ It costs one more view after a power cut, which all peers share, and about 40 by
 **A wrong guess.** The first version took the end of the segments once the store was open. In its tests the original joined and the old copy was refused. Each start writes the last batch again in a new segment, so both ended in segment 2, at the size of that batch. Now the end is taken as found, and kept in the folder until a start takes up the slots. Otherwise a clone that had been started twice would look longer than its original.
 
 **A second wrong guess, which an independent check found.** At first blank starts listed their reach too. After a power cut, a peer that started once on an empty folder then shut its true folder out for good, though its slots were only waiting for that. With two such peers, the `declare-lost` that `status` asked for lost 9 of 40 chunks while every disk was intact.
-A blank folder's answers count as silence, so no slot can go on from it unnoticed, and it is now no successor, [until an order lets its slots go on](blank-clones-let-their-originals-in.md).
+A blank folder's answers count as silence, so no slot can go on from it unnoticed, and it is now no successor, [until an order names its peer](blank-clones-let-their-originals-in.md).
 
 **A member keeps eight.** A folder from before all of them is refused too, since it might be such an original. It can be emptied.
 

@@ -56,13 +56,13 @@ pub struct Fabric {
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     /// The peer that each machine runs.
-    pub names: [usize; PEERS],
+    pub names: Vec<usize>,
     client: Option<Client>,
     /// What the client has proved.
     pub access: Access,
-    deadlines: [Time; PEERS + 1],
+    deadlines: Vec<Time>,
     /// How long each machine has stood still with all its clocks.
-    frozen_for: [Duration; PEERS + 1],
+    frozen_for: Vec<Duration>,
     requests: VecDeque<(usize, DiskRequest)>,
     pub tuning: Tuning,
     /// Planted in the processes that start from now on.
@@ -77,11 +77,16 @@ pub struct Fabric {
 }
 
 pub fn endpoint(node: usize) -> Endpoint {
-    if node < PEERS {
+    if node != CLIENT {
         Endpoint::Peer(address(node))
     } else {
         Endpoint::Client(ClientId(node as u64))
     }
+}
+
+/// The machines of so many founders. A sixth comes after the client.
+pub fn nodes(founders: usize) -> impl Iterator<Item = usize> {
+    (0..).filter(|&node| node != CLIENT).take(founders)
 }
 
 fn identity(node: usize, sites: usize) -> Identity {
@@ -130,8 +135,15 @@ impl Fabric {
         Fabric::found(seed, RULES, 3, 1, SLOTS)
     }
 
+    /// Founded by all of `nodes(founders)`, each in a site of its own.
+    pub fn of_size(seed: u64, founders: usize, slots: u32) -> Fabric {
+        Fabric::found(seed, RULES, founders + 1, founders, slots)
+    }
+
     fn found(seed: u64, rules: u16, sites: usize, founders: usize, slots: u32) -> Fabric {
-        let members = (0..founders).map(|node| identity(node, sites).applicant()).collect();
+        let machines = if founders > PEERS { founders + 1 } else { PEERS };
+        let ends = machines.max(CLIENT + 1);
+        let members = nodes(founders).map(|node| identity(node, sites).applicant()).collect();
         let (declared, grace) = (vec![("list".into(), 2)], Grace::default());
         let founding = Founding { fabric: FabricId(1), slots, members, declared, grace };
         let (view, mut rng) = (View::found(founding).unwrap().under_rules(rules), Rng::new(seed));
@@ -143,16 +155,16 @@ impl Fabric {
             registry: Registry::stock(),
             rng,
             first_wall_ms: 1_900_000_000_000,
-            peers: (0..PEERS).map(|_| None).collect(),
+            peers: (0..machines).map(|_| None).collect(),
             outcomes: Vec::new(),
             fatal: Vec::new(),
             outside: Vec::new(),
             warnings: Vec::new(),
-            net: Network::new(CLIENT + 1, Time(1)),
-            names: std::array::from_fn(|node| node),
+            net: Network::new(ends, Time(1)),
+            names: (0..machines).collect(),
             client: None,
             access: Access::Admin,
-            disks: vec![Disk::new(seed); PEERS],
+            disks: vec![Disk::new(seed); machines],
             boot_records: None,
             loading: None,
             fuse: None,
@@ -161,8 +173,8 @@ impl Fabric {
             stalled: None,
             waits: |_| false,
             loses: Box::new(|_| false),
-            deadlines: [Time::NEVER; PEERS + 1],
-            frozen_for: [Duration::ZERO; PEERS + 1],
+            deadlines: vec![Time::NEVER; ends],
+            frozen_for: vec![Duration::ZERO; ends],
             requests: VecDeque::new(),
             ops: 0,
             deliveries: 0,
@@ -170,7 +182,7 @@ impl Fabric {
             longest_round: Duration::ZERO,
             renamed: None,
         };
-        for node in 0..founders {
+        for node in nodes(founders) {
             for (name, parts) in
                 founding_files(&view, Default::default(), &identity(node, sites).name)
             {
@@ -293,7 +305,7 @@ impl Fabric {
             }
         }
         for send in out.sends {
-            if let Some(to) = (0..=CLIENT).find(|&node| endpoint(node) == send.to) {
+            if let Some(to) = (0..self.deadlines.len()).find(|&node| endpoint(node) == send.to) {
                 self.net.send(Packet { from, to, frame: send.frame }, Duration::ZERO);
             }
         }
@@ -324,7 +336,7 @@ impl Fabric {
     }
 
     pub fn deliver(&mut self, Packet { from, to, frame }: Packet) {
-        let access = if from < PEERS { Access::Peer } else { self.access };
+        let access = if from != CLIENT { Access::Peer } else { self.access };
         self.receive(to, endpoint(from), access, frame);
     }
 
@@ -349,7 +361,7 @@ impl Fabric {
     /// Lets a moment pass. `tamper` sees each frame just before it arrives.
     pub fn step(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Packet)) {
         self.net.advance(STEP);
-        for node in 0..=CLIENT {
+        for node in 0..self.deadlines.len() {
             if self.deadlines[node] <= self.now_at(node).time {
                 self.give(node, Input::Tick);
             }

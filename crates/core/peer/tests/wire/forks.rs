@@ -1,6 +1,6 @@
 //! Clones at the originals' own addresses, which have run out of their reach and then meet them.
 
-use super::fabric::{CLIENT, Fabric};
+use super::fabric::{CLIENT, Fabric, nodes};
 use super::restores::{CHUNK, FOUNDERS, run};
 use super::strays::{assert_whole, backed_up};
 use selvedge_role::{Appended, Call, List};
@@ -455,5 +455,62 @@ fn true_folders_join_after_a_power_cut_and_a_start_on_damaged_ones() {
         assert!(!FOUNDERS.into_iter().any(|it| names_fork(&fabric, it)), "{case}");
         declare_lost(&mut fabric, 0..harmed);
         assert!(LISTS.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{case}");
+    }
+}
+
+/// `p0` has lost its disk for good. Gives the chunks that only it and the `late` ones had acknowledged.
+fn order_for_another_peer(size: usize, late: usize, how: Harm) -> (Fabric, Vec<Bytes>) {
+    let mut fabric = Fabric::of_size(1, size, 64);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    nodes(size).for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    append_to_all(&mut fabric);
+    fabric.wait(1);
+    let copies = fabric.disks.clone();
+    LISTS.for_each(|list| assert_eq!(append(&mut fabric, list), Some(1)));
+
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
+    let is_at_stake = |bytes: &Bytes| {
+        let holders = view.slot(Hash::of(bytes).slot(view.slot_count())).holders;
+        holders.iter().filter(|it| it.0 as usize <= late).count() == 2
+    };
+    let chunks = (0..).map(|it| Bytes::from(format!("chunk {it}")));
+    let chunks = Vec::from_iter(chunks.filter(is_at_stake).take(16));
+    let intact = Vec::from_iter(nodes(size).skip(late + 1));
+    intact.iter().for_each(|&node| fabric.peers[node] = None);
+    let put = |bytes: &Bytes| fabric.submit(Operation::Put { bytes: bytes.clone(), fence: None });
+    let puts = Vec::from_iter(chunks.iter().map(put));
+    (0..10).for_each(|_| fabric.step(&mut |_, _| {}));
+    assert!(puts.into_iter().all(|it| fabric.outcome(it).is_some_and(Result::is_ok)));
+    assert_eq!(fabric.peers[0].as_ref().unwrap().view().unwrap().version(), view.version());
+
+    fabric.peers.fill_with(|| None);
+    fabric.wait(1);
+    let true_ones = fabric.disks.clone();
+    harm(&mut fabric.disks[0], Harm::Wipe);
+    fabric.disks[1..=late].clone_from_slice(&copies[1..=late]);
+    (1..=late).for_each(|node| harm(&mut fabric.disks[node], how));
+    // Beside damaged ones it stays away, so that others take its slots.
+    nodes(size).skip(usize::from(how == Harm::Rot)).for_each(|node| fabric.start(node));
+    fabric.wait(20);
+    declare_lost(&mut fabric, 0..1);
+    put_back(&mut fabric, &true_ones, 1..late + 1);
+    (fabric, chunks)
+}
+
+#[test]
+fn an_order_for_one_peer_shuts_no_true_folder_of_another_out() {
+    let wiped = [(3, 1), (5, 1), (5, 2), (7, 1), (7, 2)].map(|it| (it, Harm::Wipe));
+    for ((size, late), how) in wiped.into_iter().chain([((5, 1), Harm::Rot)]) {
+        let case = format!("{size}, {late}, {how:?}");
+        let (mut fabric, chunks) = order_for_another_peer(size, late, how);
+        for node in 1..=late {
+            assert!(fabric.peers[node].as_ref().unwrap().is_listed(), "it is out: {case}");
+            assert!(!names_fork(&fabric, node), "{case}");
+        }
+        for bytes in chunks {
+            let found = run(&mut fabric, Operation::Get(Hash::of(&bytes)));
+            assert_eq!(found, Ok(Done::Chunk(bytes)), "{case}");
+        }
     }
 }

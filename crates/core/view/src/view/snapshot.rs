@@ -58,7 +58,8 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 type Uplinks = Vec<(PeerId, Uplink)>;
 
 /// Follows those from rules 6 on: the anchors and the first disks. The cold starts and the revoked hosts follow it.
-type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>, crate::Successions)>;
+type Places =
+    Vec<(PeerId, Option<SmolStr>, Option<Incarnation>, crate::Successions, Option<ViewVersion>)>;
 
 /// Follows those.
 type Strains = Vec<(PeerId, Strain)>;
@@ -113,10 +114,17 @@ impl View {
                 if header.rules >= 6 {
                     let all = (0..).map(PeerId).zip(members.iter());
                     let all = all.map(|(peer, it)| {
-                        (peer, it.anchor.clone(), it.first_disk, it.successions.clone())
+                        (
+                            peer,
+                            it.anchor.clone(),
+                            it.first_disk,
+                            it.successions.clone(),
+                            it.given_up,
+                        )
                     });
-                    let places =
-                        all.filter(|it| it.1.is_some() || it.2.is_some() || !it.3.is_empty());
+                    let places = all.filter(|it| {
+                        it.1.is_some() || it.2.is_some() || !it.3.is_empty() || it.4.is_some()
+                    });
                     bytes = encode(&(places.collect::<Places>(), &self.body.beginnings), bytes);
                     bytes = encode(&self.body.revoked, bytes);
                     let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink.strain));
@@ -202,13 +210,13 @@ impl View {
             let places: Places;
             ((places, beginnings, revoked), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
-            for (peer, anchor, first_disk, successions) in places {
+            for (peer, anchor, first_disk, successions, given_up) in places {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the place of no member".into()));
                 }
                 let member = members.get_mut(peer.0);
                 (member.anchor, member.first_disk) = (anchor, first_disk);
-                member.successions = successions;
+                (member.successions, member.given_up) = (successions, given_up);
             }
             let strains: Strains;
             (strains, rest) = take_addition(rest, &header).map_err(damaged)?;
@@ -344,6 +352,7 @@ pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u1
         ^ member.anchor.as_ref().map_or(0, |it| term(id, &("dns", it), scratch))
         ^ member.first_disk.map_or(0, |it| term(id, &("disk", it), scratch))
         ^ member.successions.iter().fold(0, |sum, it| sum ^ term(id, &("after", it), scratch))
+        ^ member.given_up.map_or(0, |it| term(id, &("given up", it), scratch))
         ^ if member.may_be_dead { term(id, &"dead", scratch) } else { 0 }
 }
 

@@ -4,13 +4,14 @@
 //! was found, and such an original goes further. No view lies between the two, so nothing else tells.
 //!
 //! A blank or damaged folder takes no slot on by itself, and may only have stood in for the true one. So
-//! the folder that it followed stays out only where the slots have no need of it, or have gone on.
+//! the folder that it followed stays out only where the slots have no need of it, or an order has
+//! given up that very peer's data.
 
 use super::View;
 use super::draft::{Applied, Draft, require};
 use crate::Member;
 use alloc::vec::Vec;
-use selvedge_types::{Incarnation, PeerId, TrustLevel, ViewVersion};
+use selvedge_types::{Incarnation, PeerId, SlotConfig, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How many a member keeps.
@@ -88,19 +89,23 @@ impl View {
             None => return Some(false),
         };
         if found.is_damaged {
-            let slots = || own.slots_of(peer).map(|slot| self.slot(slot));
             let is_whole = |it| self.member(it).is_some_and(|it| it.is_whole_since(own));
             if !self.may_be_clones_of(own) {
                 return Some(false);
             }
-            // Beside doubted holders, only an order takes a slot on from a blank one.
-            if slots().any(|it| it.floor > own.version()) {
+            // An order for another peer takes shared slots on too, but gives up nothing that this one has.
+            if member.given_up > Some(own.version()) {
                 return Some(true);
             }
-            // Otherwise the slots wait, and may need what two such folders acknowledged together.
-            if found == Reach::UNKNOWN
-                || !slots().flat_map(|it| it.holders).all(|it| it == peer || is_whole(it))
-            {
+            // It may have the last copy of what it acknowledged with a holder that has lost its own,
+            // even if that one has since been replaced.
+            let mut slots = own.slots_of(peer).flat_map(|it| [own.slot(it), self.slot(it)]);
+            let is_covered = |slot: SlotConfig| {
+                slot.members()
+                    .chain(slot.missing.iter().copied())
+                    .all(|it| it == peer || is_whole(it))
+            };
+            if found == Reach::UNKNOWN || !slots.all(is_covered) {
                 return Some(false);
             }
         }
