@@ -104,6 +104,12 @@ impl Delegate {
 /// Passes a decision to `me`'s group. A delegate that is behind can't tell who is up, and tells
 /// all.
 pub(crate) fn pass_on(cx: &mut Cx, view: &View, me: PeerId, version: ViewVersion, change: &Bytes) {
+    // Copies come off a thin line for seconds, and each would go to the whole group on another.
+    // Whoever lacks so old a view hears of a newer one, and asks.
+    let is_thin = view.member(me).is_some_and(|it| it.uplink.speed().is_thin());
+    if is_thin && view.is_outclassed(me) && version.0.saturating_add(1) < view.version().0 {
+        return;
+    }
     let decided = MembershipMessage::Decided { version, hop: Hop::Delegated };
     for &peer in group(view, me) {
         if let Some(member) = view.member(peer)
