@@ -23,7 +23,7 @@ There are 520 peers in 60 sites, eight to a host of two cores, with 48 in the si
 ## What they waited for
 
 1. **An echo from each site.** A new process sends no datagram to a site until a full-sized ping has come back from there. So its first request to each of 59 sites took the trunk, whose link waited for its turn to be dialled, one in 0.8 s. Half of the first requests left only when they were repeated, after 1.1 s.
-   Now a peer whose dials take turns sends the request with the ping, until two pings have gone unanswered. Where UDP is blocked, that loses 0.75 s of requests to each site, which would have waited longer for their links.
+   Now a peer of a starting site, whose dials take turns, sends the request with the ping, until two pings have gone unanswered. Where UDP is blocked, that loses 0.75 s of requests to each site, which would have waited longer for their links.
 2. **Its own key.** A peer waited 0.3 s after its own admission, though it is among the last to learn of that. It now waits only for the other's.
 3. **Its own hedges.** The backlog queues ahead of the kernel's stamps, so nothing told a gateway that answers would be late. It sent 5,500 requests for about 2,400 chunks, and 1.8 bodies came for each. For its site's first seconds it now expects 0.4 s of queueing, and pings as seldom as a late peer.
 4. **A window that never closed.** For the same reason the cold window opened to 64, where four for each of a host's gateways fill it. The host's native client then waited too. An answer from a measured site that is 150 ms late now closes it by one. It starts at four, not two.
@@ -54,6 +54,23 @@ So the first second is at the goal in the breakers' worst phase, and not well un
 | That with 1, and a first window of 8 | 1,950; 1,610; 1,960 | The hedges again |
 | All, and answers take no turn | 1,550; 750; 610; 330, and on seed 2 1,340; 610; 440; 250 | The median first answer came 0.35 s sooner, but the backlog went more slowly |
 | 1, 3 and 4, and slots with roles are not compared first | 1,410; 570; 500; 220 | A seventh fewer packets, for no gain that shows. Roles would lack their third replica for longer |
+
+## Only in a return
+
+At first the first change held for any late peer of a large fabric. With the mends for [healed cuts](../../bugs/network/a-healed-cut-swamped-its-hosts.md), the test of `scenarios/stolen-time.toml` then failed 14 requests of one client, and a role had a gap of 6.7 s. No site returns there. Rules were switched off in turn, on its seed:
+
+| Without | Failed |
+|---|---|
+| Nothing | 14 |
+| **Requests that go before the first echo** | 0 |
+| Lag that wears off at every look | 0 |
+| The latest lag wearing off too | 8 |
+| The shorter wait for a question for contact | 13 |
+| The backlog's turns, and places given back while a view is awaited | 19 |
+| The tight window's shorter hold, the third change above, or the fourth | 14, with the same trace |
+
+The wear mends a bug, and the early requests were measured only in returns. So they now need the peer's own site to be starting.
+How the two rules led to the gap was not traced, and it may be the schedule's luck: `selvedge sim` failed no request of that scenario on seeds 1 to 3 with both. The figures above, and those of the healed cut on machines, were taken before this limit.
 
 ## What stands in the way
 
