@@ -182,8 +182,10 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The main job on `42cdcdf4`, against `ef8cb30d`](measurements/figures-of-42cdcdf4.md)
 - [The main job on `5edfcb11`, against the last release](measurements/figures-of-5edfcb11.md)
 - [The twentieth on `b948a8a9`, beside `954cd35a`](measurements/figures-of-b948a8a9.md)
+- [The twentieth on `fa8828e9`, beside `954cd35a`](measurements/figures-of-fa8828e9.md)
 - [Figures of the first three releases](measurements/figures-of-the-first-three-releases.md)
 - [Fitting Lanternway to 1,000 machines](measurements/fitting-1000-machines.md)
+- [The five goals for datasets](measurements/five-goals-for-datasets.md)
 - [Full size on an ordinary internet](measurements/full-size-on-an-ordinary-internet.md)
 - [Headroom: 10,000 peers and a million roles](measurements/headroom.md)
 - [Why proofs lapsed on 1,000 machines](measurements/lapsed-proofs.md)
@@ -195,6 +197,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Requests per core](measurements/requests-per-core.md)
 - [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
+- [The goals for moving data](measurements/the-goals-for-moving-data.md)
 - [The twentieth, by cause](measurements/the-twentieth-by-cause.md)
 - [Wake-ups, packets and memory, counted](measurements/wake-ups-packets-and-memory.md)
 - [What is left of a request](measurements/what-is-left-of-a-request.md)
@@ -209,6 +212,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A newcomer followed the manual](reviews/a-newcomer-followed-the-manual.md)
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
 - [The tests that changed from `954cd35a` to `472cc44b`](reviews/changed-tests-of-472cc44b.md)
+- [Changed tests, checkers and promises since `6f3395fd`](reviews/changed-tests-since-6f3395fd.md)
 - [Changed tests, checkers and promises since `8bcc9870`](reviews/changed-tests-since-8bcc9870.md)
 - [Changed tests, checkers and promises since `8eb16274`](reviews/changed-tests-since-8eb16274.md)
 - [Checking dozes and rebuffs](reviews/checking-dozes-and-rebuffs.md)
@@ -233,6 +237,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The promises, checked on `d23e178c`](reviews/promises-checked-on-d23e178c.md)
 - [The promises, checked on `f97a3c99` and `f9a35029`](reviews/promises-checked-on-f9a35029.md)
 - [The promises, checked on `3f238be4`](reviews/promises-of-3f238be4.md)
+- [The reproductions, on `fdd721d0`](reviews/reproductions-on-fdd721d0.md)
 - [Changed tests were reviewed](reviews/review-of-changed-tests.md)
 - [A review of the checkers and fault tests since 020da4d](reviews/review-of-the-checkers.md)
 - [The changes to roles were tried by someone who wrote none of them](reviews/role-changes-were-tried.md)
@@ -523,6 +528,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Under an emulator, nothing said what was missing](bugs/network/emulators-lack-socket-options.md)
 - [A client gave up while its first view arrived](bugs/network/first-view-on-a-slow-line.md)
 - [Handshakes silenced a returning site](bugs/network/handshakes-silenced-a-returning-site.md)
+- [Homes passed on stale decisions](bugs/network/homes-passed-on-stale-decisions.md)
 - [Idle peers of a full machine seemed prompt](bugs/network/idle-peers-of-a-full-machine-seemed-prompt.md)
 - [A peer flapped where large packets vanish](bugs/network/large-packets-vanished.md)
 - [A link stayed on throttled UDP](bugs/network/link-stayed-on-throttled-udp.md)
@@ -646,6 +652,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A `Value` rounded wide integers](bugs/roles/a-value-rounded-wide-integers.md)
 - [JSON that a role had accepted failed any migration](bugs/roles/accepted-json-failed-migrations.md)
 - [A limit on addresses aborted peers](bugs/roles/address-limit-aborted-peers.md)
+- [Calls at one instant overflowed a rate](bugs/roles/calls-at-one-instant-overflowed-a-rate.md)
 - [A deposed owner denied a deletion or a method](bugs/roles/calls-denied-by-a-deposed-owner.md)
 - [Calls overtook an `on_start` that had to wait](bugs/roles/calls-overtook-a-refused-on-start.md)
 - [Async calls waited for the room that they held](bugs/roles/calls-waited-for-room-that-they-held.md)

@@ -218,3 +218,56 @@ The report also flagged 277 peers as silent since the last view. That view came 
 
 Those records led to mends for a healed cut and for a returning site, which only the simulator has tried. Do they hold on the same 280 machines of one core?
 And does the full size now meet the worst second, twice in a row, with the build that `cargo install` gives? Only there do 300 peers return at once.
+
+## The fifth table
+
+### One core
+
+`1161d4ce`, built as the fourth table's was, on 280 fresh machines. Each column is one run. The median machine lost 2% to its host, not 6%, so the gain is not all that of the mends.
+
+| | The goal | The main job, before | Now | The other failures, before | Now |
+|---|---|---|---|---|---|
+| Failed, the stranded apart | 0.001% | 0.33% | **0.021%** | 13% | 4.0% |
+| Lost writes; wrong answers; running peers marked down | None | None | None | None | None |
+| Storm p99, ms | 250 | 815 | **500** | | |
+| The worst second's p99, s | 1.5 | Over 1% failed | **4.7,** in second 1 | | |
+| Chunk reads' p99 as the site returns, s | | 3.2; 3.0; 2.5; 2.0 | 1.8; 1.2; 0.7; 0.4 | | |
+| Longest without an owner; one view, s | 2; 5 | 2.2; 1.5 | 1.7; 1.3 | 18; 12 | 12; 9.4 |
+| Over 1% of some kind fails until | 5 s after the heal | | | The end | **13 s after it** |
+
+All 528 failures of the main job were one client's, in the load's first six seconds, while its machine was never idle. The return failed nothing.
+After the heal the fabric now recovers, but the simulator had promised 4 s. Machines still pass twice their calm packets for ten seconds, with 2 to 13% idle. No lower rate was tried.
+
+### Full size
+
+`fa8828e9`, from `cargo install`, on 500 fresh machines of two cores. These are two runs in a row, and that build's only ones. Both builds here lack four later mends, of which `a506adf7` narrows a rule for returns.
+
+| 4,000 peers, 150,000 requests a second, 60 s | The limit | The goal | The third table | Seed 1 | Seed 2 |
+|---|---|---|---|---|---|
+| Until the last answer, s | 60.1 | | 60.4 | 60.2 | 60.2 |
+| Of each machine's 60 s, busy or stolen | 21 | | 30 | 29 | 28 |
+| Failed, of 8.86 million, the stranded apart | 0 | Under 89 | 0 | 0 | 0 |
+| Lost writes; wrong answers; broken promises | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Chunk read: median; p99, ms | 2; 120 | | 6; 155 | 5; 170 | 5; 176 |
+| Chunk write | 50; 120 | | 70; 210 | 68; 220 | 66; 223 |
+| Role read | 70; 120 | | 90; 244 | 91; 254 | 88; 247 |
+| Role write | 80; 125 | | 94; 257 | 94; 268 | 92; 270 |
+| Storm p99, ms; its p99.9, s | 125 | 250 | 233; 1.4 | 225; 0.9 | 205; 1.1 |
+| The worst second's p99, s | 0.6 | 1.5 | 1.8 | **1.58** | **1.89** |
+| Longest without an owner; one view, s | 0.6; 0.3 | 2; 5 | 1.31; 0.92 | 1.10; 1.04 | 0.79; 1.06 |
+| Running peers marked down | 0 | 0 | 0 | 0 | 0 |
+| **Phases: seconds until half of the machines; 90%; the last** | | | | | |
+| Founding | 0.5 | | 12.0; 12.4; 13.5 | 10.5; 10.8; 12.6 | 9.8; 10.1; 11.8 |
+| Preload | 1.1 | | 6.1; 6.9; 8.4 | 6.7; 8.0; 13.2 | 6.3; 7.4; 10.0 |
+| The load's last answer | 60.1 | | 60.1; 60.1; 60.4 | 60.1; 60.1; 60.2 | 60.1; 60.1; 60.2 |
+| The first view after the loss | 0.4 | | 0.5; 0.5; 0.7 | 0.5; 0.5; 0.6 | 0.5; 0.5; 0.6 |
+| Return, until a machine's peers are all ready | 1 | | 18.1; 20.2; 21.1 | 18.0; 19.4; 22.2 | 18.6; 20.0; 23.8 |
+| Read-back, from second 75 | 0.3 | | 1.1; 1.4; 2.4 | 1.1; 1.3; 2.7 | 1.1; 1.3; 3.0 |
+| **The load up to the 90%, in percent of a machine** | | | | | |
+| Computing | | | 8 | 9 | 9 |
+| Sending | | | 30 | 30 | 30 |
+| Disk | | | 3 | 3 | 2 |
+| Waiting for the core, which the host had taken | | | 10 | 6 | 5 |
+| Idle | | | 50 | 52 | 53 |
+
+**The same goal is missed, twice.** The return now slows one second badly, not two, but that second is no better. In it, reads have a p99 of 1.1 to 1.3 s, and chunk writes have the worst. The load's cold first second has about 1 s. Neither packets of 1,500 bytes nor a lower rate was run.
