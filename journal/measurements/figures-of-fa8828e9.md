@@ -29,3 +29,17 @@ Packets fell by 4 to 7%, and bytes between sites not at all. The new build's wor
 | The pages of programs that it shares with the others | 23 | 27 |
 
 So a busy peer takes 12 MB more. [About 10 of them](wake-ups-packets-and-memory.md#memory) are the price of huge pages.
+
+## Beside the first version
+
+Another goal is to serve more than `8b212a6` on `lanternway-small.toml`. **That is missed too: the first version serves 1.16 times as many,** with 1.4 to 1.5 times the bytes between sites.
+
+This is only a fifth of that scenario, on four Xeon cores that other work kept very busy, so it is no figure of record. It has 40 peers in five sites, the largest of 10, with 120 roles, 10,000 chunks and 3,000 requests a second.
+Both builds came from `cargo install`, and took turns on seeds 990101 to 990103. The new one's clients had the default cache. No request failed. Fewer sites have [flattered the new build](the-twentieth-by-cause.md#where-it-goes) before.
+
+| | `8b212a6` | `fa8828e9` |
+|---|---|---|
+| Requests for each CPU second | 2,341, 2,306, 2,628 | 1,906, 2,069, 2,022 |
+| GB between sites | 2.8, 2.3, 2.4 | 1.9, 1.7, 1.7 |
+| Storm p99, ms | 237, 187, 180 | 253, 222, 186 |
+| Longest role gap, ms | 980, 963, 1,023 | 633, 786, 635 |
