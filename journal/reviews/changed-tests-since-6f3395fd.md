@@ -1,6 +1,6 @@
 # Changed tests, checkers and promises since `6f3395fd`
 
-A model that wrote none of the code read the changes to tests, checkers, scenarios and promises up to `86b33daf`, and asked whether each is at least as strict. It built nothing and ran no test of the project's, so that a test would fail without its mend is judged by reading. It ran one schedule of its own on live peers.
+A model that wrote none of the code read the changes to tests, checkers, scenarios and promises up to `a5ad8ade`, and asked whether each is at least as strict. It built nothing and ran no test of the project's, so that a test would fail without its mend is judged by reading. It ran one schedule of its own on live peers.
 
 **No scenario's limit, seed or load was loosened, and no checker has a new excuse. One mend brought a new loss, which `86b33daf` has mended.**
 
@@ -41,7 +41,7 @@ On it and on `6f3395fd` alike, 24 and 40 of 128 slots still could not serve 25 s
 | A token passes its quota while a holder restarts | Two mends, three tests and 12 live runs. The rest is listed |
 | Two causes that misled | Both are tested. The second only names both possibilities |
 | A write had no answer after 14 s | A cause was found by reading, and is mended and tested. **Nothing shows that it was the live case's,** which was not run again |
-| Requests fail for 10 s after a healed cut | Narrowed to 4 s on the simulator's word, which the line says |
+| Requests fail for 10 s after a healed cut | It was narrowed to 4 s on the simulator's word. Rented machines of one core then showed 13 s, which the line now says |
 
 ## Tests and checkers that changed
 
@@ -80,6 +80,7 @@ Reading found no loss or wrong answer in these.
 | Mirrors (`edd16128`) | A publication or a new mirror under a retired name begins private. No release has mirrors, so no stored dataset lacks the new mark |
 | Founding (`396e2a83`) | The order is still saved before anybody is told, and each peer still checks that the view names its disk |
 | The meter of hot roles (`bc48f4c5`) | Only products that overflowed change |
+| Stale decisions and first echoes (`fe8c69ff`, `a506adf7`) | Each only sends less, or later. Neither changes or adds a test |
 | `b886b1fc`, `7ce45d70`, `1afe2b02`, `cdf3f06b`, and the mends of dials, windows and lag | They change when things are sent or given up, and no rule of quorums |
 
 ## Switches
