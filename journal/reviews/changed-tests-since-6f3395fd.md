@@ -57,6 +57,7 @@ On it and on `6f3395fd` alike, 24 and 40 of 128 slots still could not serve 25 s
 | Sweeps draw `on_miss` from seed 1,000 on | It only adds a workload. None of the seeds 900,000 to 900,029 of `homes.rs` draws it, nor does the known issue's 9614467. So only `.ci/sweep` and one regression run it |
 | The whole mirrors' workload was split up | The same draws and checks |
 | The simulator's receivers sleep through `PILED_UP` | As large sockets do. Small ones, which wake, have only a unit test |
+| The tests of calm homes and of stolen time failed, and the core was changed for each | Both tests are as they were. But **each pass may be its seed's luck,** as their journal entries say: the homes' seed 2 is still over the limit, and the other's cause was not traced |
 | The fixtures have `loses`, `window`, `stalled_links` and more than five founders | Their defaults are the old behaviour |
 
 ## New tests
