@@ -45,7 +45,7 @@ In it a gateway also served two files of a version that had been retired half a 
 | Left out last time | Judged | Verdict |
 |---|---|---|
 | Mirrors on a miss from Python, fsspec and S3, while files change and peers fail | About 1,400 reads, on four builds | Always one of the origin's editions, and no false absence. An fsspec walk can get 410, since each miss retires a version |
-| The AWS command, rclone, botocore and s3fs with a token's keys, also presigned | About 500 whole trees | Exact, refused out of scope, and ended by `revoke` |
+| The AWS command, rclone, botocore and s3fs with a token's keys, also presigned | Over 500 whole trees | Exact, refused out of scope, and ended by `revoke` |
 | A region without room, filled in five steps with a blackout after each | 2 runs | Every sampled slot kept two regions, and no data was lost |
 | A public mirror that is retired and then closed, in three ways | Both kinds of mirror | It stayed closed |
 
