@@ -32,7 +32,7 @@ Charging each frame's processor time to its kind and way, by the second, showed 
 | 528 peers, before | 32,237 | 10 s | | 8.2 |
 | After | **6,708** | **4 s** | | 8.7 |
 
-The 13.7 s are [another bug](a-busy-peers-lag-never-wore-off.md), which was mended after these runs. Nothing has run on rented machines since.
+The 13.7 s are [another bug](a-busy-peers-lag-never-wore-off.md), which was mended after these runs. [Rented machines](../../measurements/where-the-time-goes.md#one-core) then failed requests for 13 s after the heal.
 
 **The price.** Where hosts stay busy, requests that were made in the cut now fail in place of later ones. With 248 peers as many fail as before, but all of them are from the cut. Requests that are made in the first four seconds after the heal still take up to 4 s, and 8 s with 528 peers.
 
