@@ -58,8 +58,7 @@ type Debts = Vec<(PeerId, ViewVersion)>;
 type Uplinks = Vec<(PeerId, Uplink)>;
 
 /// Follows those from rules 6 on: the anchors and the first disks. The cold starts and the revoked hosts follow it.
-type Places =
-    Vec<(PeerId, Option<SmolStr>, Option<Incarnation>, crate::Successions, Option<ViewVersion>)>;
+type Places = Vec<(PeerId, Option<SmolStr>, Option<Incarnation>, crate::Successions)>;
 
 /// Follows those.
 type Strains = Vec<(PeerId, Strain)>;
@@ -70,6 +69,9 @@ type MayBeDead = Vec<PeerId>;
 /// Follows those. The last skip and the old addresses follow it, and then the regions,
 /// as far as there are any.
 type Heard = Vec<(SlotId, Holders)>;
+
+/// Follows the regions, if any member has been declared lost.
+type GivenUp = Vec<(PeerId, ViewVersion)>;
 
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
@@ -114,17 +116,10 @@ impl View {
                 if header.rules >= 6 {
                     let all = (0..).map(PeerId).zip(members.iter());
                     let all = all.map(|(peer, it)| {
-                        (
-                            peer,
-                            it.anchor.clone(),
-                            it.first_disk,
-                            it.successions.clone(),
-                            it.given_up,
-                        )
+                        (peer, it.anchor.clone(), it.first_disk, it.successions.clone())
                     });
-                    let places = all.filter(|it| {
-                        it.1.is_some() || it.2.is_some() || !it.3.is_empty() || it.4.is_some()
-                    });
+                    let places =
+                        all.filter(|it| it.1.is_some() || it.2.is_some() || !it.3.is_empty());
                     bytes = encode(&(places.collect::<Places>(), &self.body.beginnings), bytes);
                     bytes = encode(&self.body.revoked, bytes);
                     let all = (0..).map(PeerId).zip(members.iter().map(|it| it.uplink.strain));
@@ -137,7 +132,12 @@ impl View {
                 let last: (MayBeDead, Heard) =
                     (dead.collect(), heard.filter(|it| !it.1.is_empty()).collect());
                 let Body { skip, old_addresses, regions, .. } = &self.body;
-                if !regions.is_empty() {
+                let all = (0..).map(PeerId).zip(members.iter());
+                let given_up: GivenUp =
+                    all.filter_map(|(peer, it)| Some((peer, it.given_up?))).collect();
+                if !given_up.is_empty() {
+                    bytes = encode(&(last, skip, old_addresses, regions, given_up), bytes);
+                } else if !regions.is_empty() {
                     bytes = encode(&(last, skip, old_addresses, regions), bytes);
                 } else if let Some(past) = self.body.past() {
                     bytes = encode(&(last, past), bytes);
@@ -210,13 +210,13 @@ impl View {
             let places: Places;
             ((places, beginnings, revoked), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
-            for (peer, anchor, first_disk, successions, given_up) in places {
+            for (peer, anchor, first_disk, successions) in places {
                 if members.get(peer.0).is_none() {
                     return Err(DecodeError::Damaged("it lists the place of no member".into()));
                 }
                 let member = members.get_mut(peer.0);
                 (member.anchor, member.first_disk) = (anchor, first_disk);
-                (member.successions, member.given_up) = (successions, given_up);
+                member.successions = successions;
             }
             let strains: Strains;
             (strains, rest) = take_addition(rest, &header).map_err(damaged)?;
@@ -234,7 +234,15 @@ impl View {
                 ((skip, old_addresses), rest) = take_addition(rest, &header).map_err(damaged)?;
             }
             if header.rules >= 6 && !rest.is_empty() {
-                regions = take_addition(rest, &header).map_err(damaged)?.0;
+                (regions, rest) = take_addition(rest, &header).map_err(damaged)?;
+            }
+            if header.rules >= 6 && !rest.is_empty() {
+                for (peer, at) in take_addition::<GivenUp>(rest, &header).map_err(damaged)?.0 {
+                    if members.get(peer.0).is_none() {
+                        return Err(DecodeError::Damaged("it gives up no member".into()));
+                    }
+                    members.get_mut(peer.0).given_up = Some(at);
+                }
             }
             for (slot, heard) in heard {
                 let Some(mut fields) = rows.get(slot.0).map(Row::fields) else {
