@@ -233,6 +233,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Each promise, checked from outside](reviews/promises-checked-from-outside.md)
 - [The promises, checked on `1bcf6e86`](reviews/promises-checked-on-1bcf6e86.md)
 - [The promises, checked on `967bb1cf` and `6bb6d23d`](reviews/promises-checked-on-6bb6d23d.md)
+- [The promises, checked on `1161d4ce` and `86b33daf`](reviews/promises-checked-on-86b33daf.md)
 - [The promises, checked on `9e969d87`](reviews/promises-checked-on-9e969d87.md)
 - [The promises, checked on `d23e178c`](reviews/promises-checked-on-d23e178c.md)
 - [The promises, checked on `f97a3c99` and `f9a35029`](reviews/promises-checked-on-f9a35029.md)

@@ -17,3 +17,10 @@ The bug is older than the failure. `173de789` lets a process send datagrams as s
 With 8 homes nothing changes: 107, 172 and 154 kbit/s. Dropping decisions that are one view old gave 173 with both sizes on seed 1, and is the greater risk to a group that lags.
 
 **Still open.** The test runs seed 1. Seed 2 is over its limits, before and after. The founding's tail makes the figure noisy: homes that are not yet listed still pass on every copy, and send whole views of 400 kB. A shifted schedule can fail the test again.
+
+## Two more tests that a shifted schedule failed
+
+`86b33daf` added a byte for each member to a snapshot. In `homes_outlast_the_loss_of_their_campus`, the slowest of 47 chunk writes then took 5.09 s, where 5 are allowed. That field is now written only for members that have it, as other rare fields are, and the test passes as before.
+That is no mend of the write's time. With the byte kept, the test also passed without `173de789`'s early datagrams, and took 5.27 s without the fix above.
+
+`a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth` failed on `1161d4ce`, with one peer a view behind, and passes since `a506adf7`. It was not traced. The known issue of that scenario shows on about one seed in four.
