@@ -15,7 +15,7 @@ pub use core::net::SocketAddr;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of every frame.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 /// The most that a frame's head and body may hold together.
 pub const MAX_FRAME_BYTES: usize = 4 * MAX_CHUNK_BYTES;
