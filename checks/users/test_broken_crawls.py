@@ -140,10 +140,11 @@ def test_the_commands_in_the_refusal_make_the_mirror(fabric: Fabric, tool: str) 
         assert contents(Path("copy")) == {"a.csv": b"newer"}
 
 
-def test_rclone_reads_no_list_under_another_name(fabric: Fabric) -> None:
-    for files in [["c.csv"], [f"{it}.csv" for it in range(1100)]]:
-        number = publish(fabric, dict.fromkeys(files, b"new"))
-        refusal([*mirror("rclone", fabric.peers[0]["http"], number), "--user-agent=Mozilla/5.0"])
+def test_rclone_under_another_name_reads_whole_lists(fabric: Fabric) -> None:
+    for names in [["c.csv"], [f"{it}.csv" for it in range(1100)]]:
+        number = publish(fabric, files := dict.fromkeys(names, b"new"))
+        run(*mirror("rclone", fabric.peers[0]["http"], number), "--user-agent=Mozilla/5.0")
+        assert contents(Path("copy")) == files
 
 
 def test_rclone_still_copies_the_files_that_it_is_told_of(fabric: Fabric) -> None:
@@ -211,10 +212,12 @@ def test_no_refusal_sends_lftp_to_another_sites_root(fabric: Fabric) -> None:
 
 
 def test_rclone_under_another_name_gets_no_browsers_list_from_a_cache(fabric: Fabric) -> None:
-    number = publish(fabric, {"c.csv": b"new"})
+    number = publish(fabric, files := {"c.csv": b"new", "d/index.html": b"<p>", "d/e": b"new"})
     with nginx(f"location /d/ {{ proxy_pass {fabric.url(0)}; }}") as address:
-        urllib3.request("GET", f"http://{address}/d/obs/{number}/", headers={"Accept": "text/html"})
-        refusal([*mirror("rclone", address, number), "--user-agent=Mozilla/5.0"])
+        for folder in ["", "d/"]:
+            browse(f"http://{address}/d/obs/{number}/{folder}")
+        run(*mirror("rclone", address, number), "--user-agent=Mozilla/5.0")
+        assert contents(Path("copy")) == files
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -1,7 +1,11 @@
 """The fsspec file system."""
 
+import os
 import pickle
 import random
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 from importlib import import_module
 from pathlib import Path
 
@@ -54,3 +58,64 @@ def test_it_keeps_to_one_version_and_takes_no_failure_for_an_absence(fabric: Fab
     fabric.kill(1)
     with pytest.raises(SelvedgeError):
         system.exists("obs/none")
+
+
+def test_a_process_has_one_version_and_a_pickled_copy_its_own(fabric: Fabric) -> None:
+    datasets = Client.local(fabric.folder).datasets
+
+    def new(peer: int) -> SelvedgeFileSystem:
+        return SelvedgeFileSystem([fabric.url(peer)], fabric.token, skip_instance_cache=True)
+
+    datasets.publish("obs", {"a": b"1"})
+    first = new(0)
+    assert first.cat("obs/a") == b"1"
+    datasets.publish("obs", {"a": b"2"})
+    assert ThreadPoolExecutor().submit(lambda: new(1).cat("obs/a")).result() == b"1"
+    sent = pickle.dumps(new(2))
+    new(3).refresh()
+    assert first.cat("obs/a") == b"2"
+    assert pickle.loads(sent).cat("obs/a") == b"1"
+    datasets.publish("obs", {"a": b"3"})
+    pickle.loads(sent).refresh()
+    assert first.cat("obs/a") == b"2"
+
+
+def test_links_are_followed_but_not_out_or_round(fabric: Fabric, tmp_path: Path) -> None:
+    many = {f"old/{it}": b"2" for it in range(1001)}
+    write(root := tmp_path / "tree", {"all/a": b"1", **many})
+    for name, target in [("all/b", "../old"), ("all/up", "."), ("all/out", "/x"), ("old/z", "0")]:
+        (root / name).symlink_to(target)
+    Client.local(fabric.folder).datasets.publish("obs", root)
+    system = SelvedgeFileSystem(folder=fabric.folder)
+    linked = [f"obs/all/b/{it}" for it in [*range(1001), "z"]]
+    assert system.find("obs/all") == sorted(["obs/all/a", *linked])
+    assert system.info("obs/all/b") in system.ls("obs/all")
+
+
+def test_duckdb_reads_each_version_though_sizes_and_times_stay(fabric: Fabric) -> None:
+    duckdb, datasets = import_module("duckdb"), Client.local(fabric.folder).datasets
+    database = duckdb.connect(config={"autoinstall_known_extensions": False})
+    database.register_filesystem(system := SelvedgeFileSystem(folder=fabric.folder))
+    (root := fabric.folder.parent / "tree").mkdir()
+    (root / "empty").touch()
+    os.utime(root / "empty", (1e9, 1e9))
+    dates = []
+    for number in range(3):
+        database.sql(f"copy (select {number} as n) to '{root}/a.parquet'")
+        os.utime(root / "a.parquet", (1e9, 1e9))
+        datasets.publish("obs", root)
+        system.refresh()
+        assert database.sql("from 'selvedge://obs/a.parquet'").fetchall() == [(number,)]
+        dates.append(system.modified("obs/a.parquet"))
+    assert dates == sorted(set(dates))
+    assert system.modified("obs@1/empty").timestamp() == 1e9
+
+
+def test_plain_http_lists_folders_and_takes_dots(fabric: Fabric) -> None:
+    Client.local(fabric.folder).datasets.publish("obs", {"g/a": b"1", "g/b": b"2"}, public=True)
+    url = f"{fabric.url(0)}/d/obs/1/g/"
+    names = import_module("fsspec").filesystem("http").ls(url, detail=False)
+    assert sorted(names) == [f"{url}a", f"{url}b"]
+    with closing(HTTPConnection(fabric.peers[0]["http"])) as connection:
+        connection.request("GET", "/d/obs/1/./g/../g/b")
+        assert connection.getresponse().read() == b"2"

@@ -5,6 +5,8 @@ Each reader gives what the answer says, or raises `WrongAnswerError`.
 
 import json
 from dataclasses import dataclass
+from datetime import datetime
+from email.utils import parsedate_to_datetime
 from typing import Any
 
 from blake3 import blake3
@@ -26,6 +28,22 @@ def version(response: BaseHTTPResponse) -> str:
     if not (number := response.headers.get("Selvedge-Version", "")).isdecimal():
         raise _foreign(response)
     return number
+
+
+def fabric(response: BaseHTTPResponse) -> str:
+    """The id of the fabric that a list of datasets is from."""
+    if not (number := response.headers.get("Selvedge-Fabric", "")).isdecimal():
+        raise _foreign(response)
+    return number
+
+
+def date(response: BaseHTTPResponse) -> datetime:
+    """The date of the file that an answer is from."""
+    version(response)
+    try:
+        return parsedate_to_datetime(response.headers.get("Last-Modified", ""))
+    except ValueError:
+        raise _foreign(response) from None
 
 
 def stretch(response: BaseHTTPResponse, wanted: range) -> bytes:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
+from datetime import datetime
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -63,6 +64,8 @@ class File:
     size: int
     hash: str
     read: Callable[[int, int], Iterator[bytes]]
+    # The date that HTTP states, which rises whenever the path's bytes change.
+    date: Callable[[], datetime]
 
 
 class Datasets:
@@ -204,9 +207,14 @@ class Datasets:
         last = "" if after is None else str(int(after))
         return watches.watch(self._transport, f"/d/{segment(name)}/", last=last)
 
-    def ls(self, address: str) -> Iterator[dict[str, Any]]:
-        """Yields a folder's entries, all from one version."""
-        return self._rows(self._fixed(address).url() + "/", "entries")
+    def ls(self, address: str, *, follow: bool = False) -> Iterator[dict[str, Any]]:
+        """Yields a folder's entries, all from one version, and may `follow` links as S3 does."""
+        return self._rows(self._fixed(address).url() + "/", "entries", "?follow" if follow else "")
+
+    def fabric(self) -> str:
+        """Gives the fabric's id, which is the same at each of its gateways."""
+        # This page of the list names no catalog, so it waits for none.
+        return self._transport.request("GET", "/d/?from=-", answers.fabric)
 
     def read(self, address: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
         """Yields a file's bytes from one version, each part once it matches its hash."""
@@ -251,8 +259,7 @@ class Datasets:
         number = self._transport.request("GET", asked.url() + "/?from=%FF%FF", answers.version)
         return replace(asked, version=number)
 
-    def _rows(self, path: str, key: str) -> Iterator[dict[str, Any]]:
-        query: str | None = ""
+    def _rows(self, path: str, key: str, query: str | None = "") -> Iterator[dict[str, Any]]:
         while query is not None:
             page = self._transport.request(
                 "GET", path + query, lambda it: answers.fields(it, key, "next")
@@ -277,7 +284,13 @@ class Datasets:
             raise
         edition = parts.get("edition")
         file = replace(file, version="latest" if edition else version, edition=edition)
-        return File(parts["bytes"], parts["hash"], partial(self._ranges, file, parts))
+        read, date = partial(self._ranges, file, parts), partial(self._date, file, parts["bytes"])
+        return File(parts["bytes"], parts["hash"], read, date)
+
+    def _date(self, file: _Address, size: int) -> datetime:
+        """A failed `HEAD` would name no cause, and whoever accepts only JSON gets looser dates."""
+        headers = {"Accept": "*/*"} | ({"Range": "bytes=0-0"} if size else {})
+        return self._transport.request("GET", file.url(), answers.date, headers=headers)
 
     def _ranges(
         self, file: _Address, parts: dict[str, Any], start: int, stop: int

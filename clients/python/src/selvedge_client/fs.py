@@ -4,7 +4,9 @@ import errno
 import os
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import lru_cache
+from dataclasses import dataclass, field
+from datetime import datetime
+from functools import cached_property, lru_cache
 from http import HTTPStatus
 from typing import Any
 from urllib.parse import unquote
@@ -31,8 +33,20 @@ def _at(path: str) -> Iterator[None]:
         raise
 
 
+@dataclass
+class _Resolved:
+    """What each `NAME[@VERSION]` stands for, and how often all were forgotten."""
+
+    versions: dict[str, str] = field(default_factory=dict)
+    refreshes: int = 0
+
+
+# By fabric. fsspec makes a file system for each thread, and libraries such as zarr make their own.
+_RESOLVED: dict[str, _Resolved] = {}
+
+
 class SelvedgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
-    """It resolves `latest` and each tag once, so all that it reads of a dataset is one version.
+    """A process resolves `latest` and each tag once, so all it reads of a dataset is one version.
 
     The arguments are a `Client`'s. With no `peers` it uses the fabric of `selvedge up` in `folder`.
     """
@@ -51,31 +65,40 @@ class SelvedgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         super().__init__(**options)
         terms = {it: options[it] for it in ("timeout", "patience") if it in options}
         client = Client(peers, token, ca_file=ca_file, **terms) if peers else Client.local(folder)
-        self._datasets, self._versions = client.datasets, dict[str, str]()
-        self._found = lru_cache(4096)(self._datasets.open)
+        self._datasets = datasets = client.datasets
+        self._found = lru_cache(4096)(lambda address, _refreshes: datasets.open(address))
+
+    @cached_property
+    def _resolved(self) -> _Resolved:
+        return _RESOLVED.setdefault(self._datasets.fabric(), _Resolved())
 
     def __reduce__(self) -> tuple[Callable[..., object], tuple[object, ...]]:
-        """A worker that is sent a copy reads the same versions."""
-        return _restore, (type(self), self.storage_args, self.storage_options, self._versions)
+        """A worker that is sent a copy reads the same versions, and moves no other task's."""
+        versions = dict(self._resolved.versions)
+        return _restore, (type(self), self.storage_args, self.storage_options, versions)
 
     def refresh(self) -> None:
-        """Has it resolve each name again. Open files keep their versions."""
-        self._versions.clear()
-        self._found.cache_clear()
+        """Has the process resolve each name again. Open files keep their versions."""
+        self._resolved.versions = {}
+        self._resolved.refreshes += 1
 
     def resolve(self, path: str) -> str:
         """The address that it reads for `path`, with the version's number."""
         head, slash, rest = self._strip_protocol(path).partition("/")
-        head = head.removesuffix("@latest")
-        if head not in self._versions:
+        head, versions = head.removesuffix("@latest"), self._resolved.versions
+        if head not in versions:
             # A dataset that is not there is no absent file, so this raises no `OSError`.
-            self._versions.setdefault(head, self._datasets.resolve(head))
-        return f"{self._versions[head]}{slash}{rest}"
+            versions.setdefault(head, self._datasets.resolve(head))
+        return f"{versions[head]}{slash}{rest}"
 
     def _file(self, path: str) -> File:
         address = self.resolve(path)
         with _at(path):
-            return self._found(address)
+            return self._found(address, self._resolved.refreshes)
+
+    def modified(self, path: str) -> datetime:
+        """A file's date, which rises whenever its bytes change. DuckDB's cache goes by it."""
+        return self._file(path).date()
 
     def info(self, path: str, **_: Any) -> Info:
         path = self._strip_protocol(path)
@@ -96,17 +119,9 @@ class SelvedgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         elif (info := self.info(path))["type"] == "file":
             found = [info]
         else:
-            found = [self._entry(path, it) for it in self._datasets.ls(self.resolve(path))]
+            entries = self._datasets.ls(self.resolve(path), follow=True)
+            found = [_entry(path, it) for it in entries]
         return found if detail else [it["name"] for it in found]
-
-    def _entry(self, folder: str, entry: Info) -> Info:
-        name = f"{folder}/{unquote(entry['href'], errors='surrogateescape').removesuffix('/')}"
-        if entry["type"] == "folder":
-            return _folder(name)
-        if entry["type"] == "file":
-            return {"name": name, "type": "file", "size": entry["bytes"], "hash": entry["hash"]}
-        # A walk does not follow a link to a folder, which may lead in a circle.
-        return self.info(name) if self.isfile(name) else {"name": name, "type": "link", "size": 0}
 
     def _type(self, path: str) -> str | None:
         try:
@@ -143,6 +158,13 @@ class _Reader(AbstractBufferedFile):  # type: ignore[misc]
         return b"".join(self._file.read(start, end))
 
 
+def _entry(folder: str, entry: Info) -> Info:
+    name = f"{folder}/{unquote(entry['href'], errors='surrogateescape').removesuffix('/')}"
+    if entry["type"] == "folder":
+        return _folder(name)
+    return {"name": name, "type": "file", "size": entry["bytes"], "hash": entry["hash"]}
+
+
 def _folder(name: str) -> Info:
     return {"name": name, "type": "directory", "size": 0}
 
@@ -154,5 +176,5 @@ def _restore(
     versions: dict[str, str],
 ) -> SelvedgeFileSystem:
     system = kind(*args, skip_instance_cache=True, **options)
-    system._versions.update(versions)
+    system._resolved = _Resolved(versions)
     return system

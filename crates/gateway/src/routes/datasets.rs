@@ -1,6 +1,7 @@
 //! Datasets under `/d/`, as plain folders and files.
 
 mod bundle;
+pub mod dots;
 pub mod downloads;
 pub mod file;
 mod folder;
@@ -339,7 +340,9 @@ async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
     found.retain(|it| it.is_public || !datasets.0.is_for_stranger);
     let away = Vec::from_iter(away.into_iter().map(letter));
     let next = (!away.is_empty()).then(|| format!("?from={}", escape(&away)));
-    Ok(listing::reply(head, "datasets", found.iter().map(Row::dataset), next))
+    let mut reply = listing::reply(head, "datasets", found.iter().map(Row::dataset), next);
+    reply.headers_mut().insert("selvedge-fabric", datasets.0.view.fabric().0.into());
+    Ok(reply)
 }
 
 async fn versions(datasets: &Datasets<Peer>, head: &Parts, dataset: &Dataset) -> Answer {

@@ -8,9 +8,6 @@ use serde_json::{Value, json};
 
 pub const HTML: &str = "text/html; charset=utf-8";
 
-/// The same type, in a legal spelling that rclone fails on. That holds where it goes by another name.
-const HTML_NOT_FOR_RCLONE: &str = "text/html ; charset=utf-8";
-
 /// What comes before and after the lines of a list in HTML.
 pub const TOP: &str = "<!doctype html>\n<title>Datasets</title>\n<pre>\n";
 pub const BOTTOM: &str = "</pre>\n";
@@ -80,8 +77,7 @@ pub fn reply(
 ) -> Reply {
     let mut reply = match is_json(head) {
         true => reply::json(&json!({ what: Vec::from_iter(rows.map(|row| row.1)), "next": next })),
-        false if wants_page(head) => reply::bytes(HTML, html(rows, next)),
-        false => reply::bytes(HTML_NOT_FOR_RCLONE, html(rows, next)),
+        false => reply::bytes(HTML, html(rows, next)),
     };
     reply.headers_mut().insert(VARY, HeaderValue::from_static("Accept, User-Agent"));
     // A cache that ignores that would give a mirror JSON, an index or a part, and it would delete the rest.

@@ -53,7 +53,8 @@ const ADMIN: Need = Need::Level(Access::Admin, "give an operator's orders");
 
 /// Answers one request.
 pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
-    let (mut exchange, (head, body)) = (gateway.metrics.begin(), request.into_parts());
+    let (mut exchange, (mut head, body)) = (gateway.metrics.begin(), request.into_parts());
+    head.uri = datasets::dots::removed(&head.uri).unwrap_or(head.uri);
     let mut segments = [""; 6];
     let path = head.uri.path().split('/').skip(1);
     let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();

@@ -1,7 +1,7 @@
 //! A folder's list, or its own `index.html`.
 //!
-//! JSON has the entries as they are stored, in pages. HTML follows links, and is whole unless the
-//! query asks for a part.
+//! JSON has the entries in pages, as they are stored unless the query asks to follow links. HTML
+//! follows them, and is whole unless the query asks for a part.
 
 use super::{PAGE, Peer, file, parameter, whole};
 use crate::Gateway;
@@ -16,6 +16,9 @@ use selvedge_dataset::{Unlisted, escape};
 
 /// The query for the list of a folder that has an index.
 const LIST: &str = "list";
+
+/// The query that has a list in JSON follow links.
+const FOLLOW: &str = "follow";
 
 /// Follows an index, so that a crawler finds the files that this does not name. It is no anchor,
 /// since pip would take what those lead to for packages.
@@ -40,8 +43,8 @@ pub async fn reply(
     {
         return index(datasets, head, dataset, file).await;
     }
-    let mut entries = Vec::new();
-    if let (true, Kind::Folder(node)) = (listing::is_json(head), &folder.entry.kind) {
+    let (mut entries, follows) = (Vec::new(), parameter(head, FOLLOW).is_some());
+    if let (true, Kind::Folder(node)) = (listing::is_json(head) && !follows, &folder.entry.kind) {
         let mut unread = datasets.entries(*node);
         unread.seek(&from);
         while entries.len() <= PAGE
@@ -62,6 +65,7 @@ pub async fn reply(
     let next = entries.get(PAGE).map(|next| {
         let mut query = format!("?from={}", escape(&next.key()));
         query.extend(to.map(|to| format!("&to={}", escape(&to))));
+        query.extend(follows.then(|| format!("&{FOLLOW}")));
         query.extend(
             address.version.is_none().then(|| format!("&version={}", dataset.version.number)),
         );
