@@ -35,6 +35,7 @@ pub use selvedge_links::{
     listen, named, parse_secret, pose_as_next_release, random, rules, runs_at, silence,
     unanswered_for,
 };
+pub use selvedge_peer::Foothold;
 pub use vacated::mark_vacated;
 pub use watchdog::{carry_over, place_of_runaway, start_again};
 

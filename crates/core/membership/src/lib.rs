@@ -10,6 +10,7 @@
 extern crate alloc;
 
 mod addresses;
+mod foothold;
 mod lead;
 mod machine;
 pub mod paxos;
@@ -22,6 +23,7 @@ mod voter;
 mod wire;
 
 pub use addresses::Sighting;
+pub use foothold::Foothold;
 pub use machine::{AWAITS_VIEW, Admission, Membership};
 pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
@@ -58,9 +60,8 @@ pub struct Identity {
     pub region: Option<SmolStr>,
     /// Where others reach it.
     pub address: SocketAddr,
-    /// The `HOST:PORT` that it advertises, if its machine has that address and no other does: the DNS
-    /// name if there is one, or else the number. Behind NAT or on loopback it has none.
-    pub anchor: Option<SmolStr>,
+    /// How much of that is its own machine's.
+    pub foothold: Foothold,
     /// Its share of the slots, relative to others.
     pub weight: u16,
     /// The kinds of role that it runs.
@@ -94,7 +95,7 @@ impl Identity {
     /// Whether it is where `member` is listed. Only one machine can be, so an anchor replaces the
     /// address, which a clone may claim too, or which may be another machine's by now.
     pub(crate) fn is_at(&self, member: &Member) -> bool {
-        match (&member.anchor, &self.anchor) {
+        match (&member.anchor, &self.foothold.anchor) {
             (None, _) => member.address == self.address,
             (Some(listed), Some(own)) => listed == own || listed.parse() == Ok(self.address),
             (Some(_), None) => false,

@@ -3,9 +3,13 @@
 use crate::requests::ChangeRequest;
 use crate::view_log::{Token, ViewLog};
 use crate::{Identity, Notice, SoleRights};
-use alloc::{boxed::Box, collections::VecDeque, format, string::String};
-use selvedge_types::{Cx, Hash, Incarnation, PeerId, Time};
-use selvedge_view::{Member, MemberRequest, RULES, View};
+use alloc::collections::{BTreeSet, VecDeque};
+use alloc::{boxed::Box, format, string::String};
+use selvedge_types::{Cx, Hash, Incarnation, PeerId, SmolStr, Time};
+use selvedge_view::{Claim, Member, MemberRequest, RULES, View};
+
+/// A name counts once the members that resolve it to a start make a majority with that, or are so many.
+const ENOUGH_VOUCHERS: usize = 8;
 
 /// How far an orderly stop has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +39,8 @@ pub(crate) struct Presence {
     pub is_warranted: bool,
     /// Whether it has no vote anywhere, until a take-over gives it one.
     pub is_withheld: bool,
+    /// The other members that have found its DNS name to lead to it.
+    pub vouchers: BTreeSet<PeerId>,
     /// Whether a view has listed an earlier process of its peer.
     pub has_restarted: bool,
     /// Whether it has learnt that the fabric removed its peer.
@@ -60,6 +66,7 @@ impl Presence {
             was_admitted: false,
             is_warranted: false,
             is_withheld: false,
+            vouchers: BTreeSet::new(),
             has_restarted: false,
             was_removed: false,
             is_stalled: false,
@@ -84,6 +91,31 @@ impl Presence {
 
     /// Whether it has yet to be admitted, and another folder may vote where the view lists its peer.
     pub fn is_stray(&self, view: &View) -> bool {
+        self.is_misplaced(view) || self.unconfirmed_name(view).is_some()
+    }
+
+    /// The name under which it would vote, while too few others have found that to lead to it.
+    pub fn unconfirmed_name(&self, view: &View) -> Option<&SmolStr> {
+        if self.was_admitted || self.is_warranted || self.is_withheld {
+            return None;
+        }
+        let name = self.identity.foothold.own_name()?;
+        let is_short = self.vouchers.len() < ENOUGH_VOUCHERS.min(view.roster_len() / 2);
+        (is_short && self.member(view)?.anchor.as_ref() == Some(name)).then_some(name)
+    }
+
+    /// What it says for its address on new links.
+    pub fn claim(&self, view: Option<&View>, view_log: &ViewLog) -> Claim {
+        let member = view.filter(|_| !self.was_admitted).and_then(|view| self.member(view));
+        Claim {
+            has_address: self.identity.foothold.has_address,
+            was_admitted: self.was_admitted,
+            heir_of: member.filter(|it| view_log.resumes(it)).and_then(|it| it.incarnation),
+        }
+    }
+
+    /// Whether it is a stray by all that it can see for itself.
+    pub fn is_misplaced(&self, view: &View) -> bool {
         self.is_withheld
             || !self.was_admitted
                 && !self.is_warranted
@@ -159,6 +191,10 @@ impl Presence {
     /// What this process wants of the view after `view`, whatever it has asked before.
     pub fn needs(&self, cx: &Cx, view: &View, view_log: &ViewLog) -> Option<ChangeRequest> {
         let (incarnation, member) = (self.incarnation, self.member(view));
+        // An order that begins a history frees a start from the anchor that it had.
+        let listed = member.filter(|_| self.was_admitted || !self.is_warranted);
+        let Identity { address, ref foothold, .. } = self.identity;
+        let anchor = foothold.to_list(address, listed.and_then(|it| it.anchor.as_ref()));
         match (self.me().zip(member), self.ending) {
             (None, Ending::No) if view_log.has_start() && !self.was_admitted => {
                 Some(ChangeRequest::Admit {
@@ -167,7 +203,8 @@ impl Presence {
                     predecessor: member.and_then(|member| member.incarnation),
                     trust_level: view_log.trust_level(cx, member),
                     rules: RULES,
-                    anchor: self.identity.anchor.clone(),
+                    anchor,
+                    has_address: foothold.has_address || cx.bug("member-trusts-claims"),
                     card: self.card.clone().map(Into::into),
                     versions: (self.identity.versions.iter())
                         .filter(|(_, version)| *version != selvedge_view::FIRST_VERSION)
@@ -182,8 +219,8 @@ impl Presence {
                     member_request: MemberRequest::Address(self.identity.address),
                 })
             }
-            (Some((peer, member)), Ending::No) if member.anchor != self.identity.anchor => {
-                let member_request = MemberRequest::Anchor(self.identity.anchor.clone());
+            (Some((peer, member)), Ending::No) if member.anchor != anchor => {
+                let member_request = MemberRequest::Anchor(anchor);
                 Some(ChangeRequest::Member { peer, incarnation, member_request })
             }
             (Some((peer, member)), Ending::No) if member.stalled != self.is_stalled => {

@@ -41,8 +41,8 @@ pub enum Hop {
 pub enum MembershipMessage {
     /// Asks whether a peer that has a view is there.
     Hello,
-    /// It is. A newcomer should fetch its first view from `source`, to spare the seed.
-    Welcome { fabric: FabricId, source: SocketAddr },
+    /// The peer `by` is. A newcomer should fetch its first view from `source`, to spare the seed.
+    Welcome { fabric: FabricId, source: SocketAddr, by: SmolStr },
     /// What the next view should do. With `help`, the receiver is to propose it itself. The
     /// frame's body has the [`selvedge_types::ages`] of restarts, and then a
     /// [`selvedge_types::dating::Dating`] for each order.
@@ -89,8 +89,9 @@ pub enum MembershipMessage {
     Outlived,
     /// From a voter that has heard a call: its disk may take so long for each vote on this version.
     Slow { version: ViewVersion, vote_time: Duration },
-    /// From a start of this member at another address: does the fabric run without it?
-    AskForMajority(PeerId),
+    /// From a start that has no vote: does the fabric run without it? It names its member if it is
+    /// known to be elsewhere than listed.
+    AskForMajority(Option<PeerId>),
     /// The sender has reached one since it was asked.
     HasMajority,
     /// Goes with a greeting, for the order that founds the fabric.
@@ -99,6 +100,10 @@ pub enum MembershipMessage {
     Forked { has_grown: bool },
     /// Between the peers of a take-over. It is read whatever the sender's history.
     TakeOver(TakeOverMessage),
+    /// From a start whose view lists it under this DNS name: where does that lead?
+    AskForName(SmolStr),
+    /// To these addresses, on the machine of the peer `by`.
+    NameLeads { name: SmolStr, found: Vec<SocketAddr>, by: SmolStr },
 }
 
 /// The steps of a take-over. Each is answered with the receiver's [`Standing`], and none is taken once
@@ -147,6 +152,14 @@ impl Message for MembershipMessage {
 }
 
 impl MembershipMessage {
+    /// The peer that it names as its sender, whose process may be yet to be admitted.
+    pub(crate) fn author(&self) -> Option<&SmolStr> {
+        match self {
+            Self::Welcome { by, .. } | Self::NameLeads { by, .. } => Some(by),
+            _ => None,
+        }
+    }
+
     pub(crate) fn send(&self, cx: &mut Cx, to: SocketAddr) {
         self.send_with(cx, to, &Bytes::new());
     }

@@ -16,7 +16,7 @@ fn answer_to(message: &impl Message, unsent: usize) -> Response {
         site: "site".into(),
         address: ([127, 0, 0, 1], 7000).into(),
         region: None,
-        anchor: None,
+        foothold: selvedge_peer::Foothold::LOOPBACK,
         weight: 1,
         kinds: Vec::new(),
         versions: Vec::new(),

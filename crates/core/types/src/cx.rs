@@ -27,6 +27,8 @@ pub struct Outputs {
     pub dials: Vec<AddressCheck>,
     /// Questions about who listens at this peer's own address. Each must be answered.
     pub address_checks: Vec<AddressCheck>,
+    /// Each `HOST:PORT` to resolve as this machine does. Each must be answered, if only with no address.
+    pub look_ups: Vec<crate::SmolStr>,
     /// Probes of other machines' kernels.
     pub kernel_probes: Vec<KernelProbe>,
     /// File operations to start.

@@ -56,7 +56,7 @@ impl Fabric {
             dir: dir.path().join(member.name.as_str()),
             site: member.site.clone(),
             listen: member.address,
-            anchor: None,
+            foothold: selvedge_live::Foothold::LOOPBACK,
             advertise: member.address,
             seeds: members.iter().map(|member| member.address).collect(),
             weight: 1,

@@ -80,6 +80,7 @@ impl Links {
             }
         };
         let (greeted, claimed) = (self.happening(), endpoint_of(&hello));
+        let has_answered = self.has_answered(key, &hello);
         let link = &mut self.links[key];
         let endpoint = *link.endpoint.get_or_insert(claimed);
         let name = match hello.who {
@@ -95,6 +96,8 @@ impl Links {
             instance: hello.instance,
             name,
             claimed,
+            claim: hello.claim,
+            has_answered,
             site: hello.site,
             access,
             greeted,
@@ -169,25 +172,34 @@ impl Links {
             Who::Peer { name, .. } if self.is_shut_out(name) => {
                 Err(Rejection::Removed(format!("the peer {name} was removed from the fabric")))
             }
-            Who::Peer { name, .. } if !certificate.is_some_and(|it| terms::allows_site(it, site)) => {
+            Who::Peer { name, .. }
+                if !certificate.is_some_and(|it| terms::allows_site(it, site)) =>
+            {
                 Err(reject(&format!("the credentials of {name} are for another site")))
             }
-            Who::Peer { name, .. } if is_newcomer(name) && certificate.is_some_and(terms::has_expired) => {
+            Who::Peer { name, .. }
+                if is_newcomer(name) && certificate.is_some_and(terms::has_expired) =>
+            {
                 Err(Rejection::Expired(format!(
                     "the credentials of {name} expired before it joined: have them issued again"
                 )))
             }
             Who::Peer { name, address } => match link.endpoint {
-                Some(dialled) if self.is_anothers(dialled, name, endpoint_of(hello)) => Err(reject(&format!("the peer {name} has answered at another member's address"))),
-                // Peers know each other by one address, so a second would split their traffic.
-                Some(Endpoint::Peer(dialled)) if dialled != *address && self.listening.is_some() => Err(
-                    reject(&format!("the peer {name} advertises {address}: use that, not {dialled}")),
+                Some(dialled) if self.is_anothers(dialled, name, endpoint_of(hello)) => Err(
+                    reject(&format!("the peer {name} has answered at another member's address")),
                 ),
-                _ => (self.rival)(*address, name).map_or(Ok(Access::Peer), |rival| {
-                    Err(Rejection::AddressTaken(format!(
-                        "the peer {rival} is up at {address}, so {name} needs another address or port"
+                // Peers know each other by one address, so a second would split their traffic.
+                Some(Endpoint::Peer(dialled))
+                    if dialled != *address && self.listening.is_some() =>
+                {
+                    Err(reject(&format!(
+                        "the peer {name} advertises {address}: use that, not {dialled}"
                     )))
-                }),
+                }
+                _ => match self.objection(key, hello) {
+                    Some(cause) => Err(Rejection::AddressTaken(cause)),
+                    None => Ok(Access::Peer),
+                },
             },
             Who::Client { token } => {
                 listening.and_then(|it| it.tokens.access(token.as_bytes())).ok_or_else(bad_token)

@@ -28,6 +28,9 @@ pub struct Remote {
     pub name: Option<SmolStr>,
     /// Where it says that it is.
     pub claimed: Endpoint,
+    pub claim: selvedge_view::Claim,
+    /// Whether it has answered a dial of that address, on this link or the one before.
+    pub has_answered: bool,
     pub site: Option<SmolStr>,
     pub access: Access,
     /// When the hello came, on the pool's count of happenings.

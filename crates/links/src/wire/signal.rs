@@ -4,6 +4,7 @@ use super::StreamError;
 use crate::trust::proof::Proof;
 use selvedge_types::net::{Frame, SocketAddr};
 use selvedge_types::{Bytes, History, SmolStr};
+use selvedge_view::Claim;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
@@ -42,7 +43,7 @@ pub enum Signal {
     Removed(Hello, History),
     /// The dialler may add a QUIC connection to this link. It follows the answering hello.
     Quic(Ticket),
-    /// The link is about to be closed, as another member has the address in the receiver's hello.
+    /// The link is about to be closed, as another process has the address in the receiver's hello.
     AddressTaken(String),
     /// Where the dialler's packets come from, and where they arrive. It follows the answering hello.
     Seen([SocketAddr; 2]),
@@ -68,6 +69,9 @@ pub struct Hello {
     pub who: Who,
     /// Its build's view rules, which stand for its release.
     pub rules: u16,
+    /// It follows a [`Signal::Hello`], which other releases must be able to read.
+    #[serde(skip)]
+    pub claim: Claim,
 }
 
 /// A claim, which the other end checks.
@@ -81,13 +85,23 @@ pub enum Who {
 
 impl Signal {
     pub(super) fn encode(&self) -> Frame {
-        let head = postcard::to_allocvec(&(VERSION, self)).expect("signals can be encoded");
+        let head = match self {
+            Signal::Hello(hello) => postcard::to_allocvec(&(VERSION, self, hello.claim)),
+            _ => postcard::to_allocvec(&(VERSION, self)),
+        };
+        let head = head.expect("signals can be encoded");
         Frame { head: head.into(), body: Bytes::new() }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Signal, StreamError> {
         match postcard::take_from_bytes(bytes).map_err(StreamError::Malformed)? {
-            (VERSION, rest) => postcard::from_bytes(rest).map_err(StreamError::Malformed),
+            (VERSION, rest) => match postcard::take_from_bytes(rest) {
+                Ok((Signal::Hello(hello), rest)) => {
+                    let claim = postcard::from_bytes(rest).unwrap_or_default();
+                    Ok(Signal::Hello(Hello { claim, ..hello }))
+                }
+                other => Ok(other.map_err(StreamError::Malformed)?.0),
+            },
             (other, _) => Err(StreamError::Version(other)),
         }
     }

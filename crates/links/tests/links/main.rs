@@ -1,5 +1,6 @@
 //! Real links on loopback.
 
+mod claims;
 mod clients;
 mod datagrams;
 mod paths;

@@ -19,7 +19,7 @@ use selvedge_links::{
     Clock, Credentials, Handle, Limits, Links, Mailbox, ProbeLinks, ProcessKeyring, Traffic, drive,
     random,
 };
-use selvedge_peer::{Config, Identity, Input, Peer, SoleRights, Tuning};
+use selvedge_peer::{Config, Foothold, Identity, Input, Peer, SoleRights, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Now, Outputs, Probe, SmolStr};
@@ -51,8 +51,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Where others reach it.
     pub advertise: SocketAddr,
-    /// See [`Identity::anchor`].
-    pub anchor: Option<SmolStr>,
+    /// See [`Identity::foothold`].
+    pub foothold: Foothold,
     /// Whom to ask if its folder has no view.
     pub seeds: Vec<SocketAddr>,
     /// Its share of the slots, relative to others.
@@ -172,7 +172,7 @@ pub fn start(settings: Settings) -> Result<Running> {
             site,
             region: terms.region,
             address,
-            anchor: settings.anchor,
+            foothold: settings.foothold,
             weight,
             kinds,
             versions: registry.versions(),
@@ -283,9 +283,9 @@ impl Host {
         }
     }
 
-    /// Replaces its [`Settings::anchor`].
-    pub fn set_anchor(&mut self, anchor: Option<SmolStr>) {
-        self.handle(Input::Anchor(anchor));
+    /// Replaces its [`Settings::foothold`].
+    pub fn set_foothold(&mut self, foothold: Foothold) {
+        self.handle(Input::Foothold(foothold.into()));
     }
 
     /// Replaces the seeds.

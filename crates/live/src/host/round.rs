@@ -76,6 +76,7 @@ impl EventLoop {
         logbook.check(|| peer.is_ready(clock.now()), traffic.wan_bytes, peer.frames_received());
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
+        links.set_claim(peer.claim());
         links.flush();
         peer.on_sent(clock.now().time);
         peer.book_upload(began, links.take_overhead());
@@ -83,8 +84,7 @@ impl EventLoop {
         let view = peer.view().filter(|_| peer.has_majority(began));
         let version = view.map(|view| view.version());
         if std::mem::replace(&mut self.reserved, version) != version {
-            let view = view.cloned();
-            links.reserve(move |at, name| Some(view.as_ref()?.rival_at(at, name)?.1.name.clone()));
+            links.reserve(view.cloned());
         }
         if disk.is_replaced() {
             boot_record.erase();
@@ -301,6 +301,14 @@ impl EventLoop {
             let found = links.identify(check);
             tokio::spawn(async move {
                 let input = Input::AddressChecked { address, found: found.await };
+                handle.visit(move |host| host.handle(input)).await
+            });
+        }
+        for name in out.look_ups.drain(..) {
+            let handle = self.handle.clone();
+            tokio::spawn(async move {
+                let found = tokio::net::lookup_host(name.as_str()).await.map(Vec::from_iter);
+                let input = Input::LookedUp { found: found.unwrap_or_default(), name };
                 handle.visit(move |host| host.handle(input)).await
             });
         }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use nix::ifaddrs::getifaddrs;
-use selvedge_types::SmolStr;
+use selvedge_live::Foothold;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 /// What Debian and Ubuntu give as the address of the machine's own name.
@@ -33,24 +33,17 @@ pub(crate) fn resolve_peer(address: &str) -> Result<Vec<SocketAddr>> {
     Ok(all)
 }
 
-/// What stands for this machine and no other, for a peer that was `given` an address and gives out
-/// `advertised`: the name, or else the number. One for loopback, as the machine's own name may be,
-/// stands for each of its clones too.
-pub(crate) fn own_anchor(given: &str, advertised: SocketAddr) -> Result<Option<SmolStr>> {
+/// What this machine has of the address of a peer that was `given` one, and gives out `advertised`.
+pub(crate) fn find_foothold(given: &str, advertised: SocketAddr) -> Result<Foothold> {
     let own = getifaddrs().context("can't list this machine's addresses")?;
     let own = Vec::from_iter(own.filter_map(|it| {
         let address = it.address?;
         let v6 = address.as_sockaddr_in6().map(|it| IpAddr::from(it.ip()));
         address.as_sockaddr_in().map(|it| it.ip().into()).or(v6)
     }));
-    let is_own = |it: &SocketAddr| !it.ip().is_loopback() && own.contains(&it.ip());
-    let anchor = match given.rsplit_once(':') {
-        Some((host, _)) if is_name(given) && look_up(given)?.iter().all(is_own) => {
-            format!("{}:{}", host.trim_end_matches('.').to_ascii_lowercase(), advertised.port())
-        }
-        _ => advertised.to_string(),
-    };
-    Ok(is_own(&advertised).then(|| anchor.into()))
+    let host = given.rsplit_once(':').filter(|_| is_name(given)).map(|(host, _)| host);
+    let found = host.map(|_| look_up(given)).transpose()?;
+    Ok(Foothold::find(advertised, host.zip(found.as_deref()), &own))
 }
 
 /// Whether `address` has a name, and not a number, for its host.

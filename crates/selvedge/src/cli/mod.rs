@@ -10,6 +10,8 @@ pub(crate) mod sites;
 pub(crate) mod standstill;
 pub(crate) mod wording;
 
-pub(crate) use address::{is_name, own_anchor, parse_seed, resolve, resolve_peer, resolve_seeds};
+pub(crate) use address::{
+    find_foothold, is_name, parse_seed, resolve, resolve_peer, resolve_seeds,
+};
 pub use fabric::{Fabric, Session};
 pub use output::Output;

@@ -29,7 +29,7 @@ impl Membership {
             name: identity.name.clone(),
             disk: self.presence.incarnation,
             address: identity.address,
-            anchor: identity.anchor.clone(),
+            anchor: identity.foothold.anchor.clone(),
         })
     }
 

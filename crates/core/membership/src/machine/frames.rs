@@ -93,7 +93,7 @@ impl Membership {
         match message {
             Message::Waiting(founder) => self.on_waiting(cx.now, founder),
             Message::Hello => self.welcome(cx, from),
-            Message::Welcome { fabric, source } => {
+            Message::Welcome { fabric, source, .. } => {
                 self.on_welcome(cx, from, sender, fabric, source)
             }
             Message::Submit { id, help, requests } => {
@@ -164,6 +164,8 @@ impl Membership {
             Message::StillServing => self.on_still_serving(cx, sender.peer),
             Message::AskForMajority(peer) => self.on_ask_for_majority(cx, from, peer),
             Message::HasMajority => self.on_fabric_found(cx, from),
+            Message::AskForName(name) => self.on_ask_for_name(cx, from, &name),
+            Message::NameLeads { name, found, by } => self.on_name_leads(cx, &name, &found, &by),
             Message::Outlived => {}
             Message::TakeOver(message) => self.on_take_over(cx, from, sender, message),
             Message::Forked { has_grown } => self.on_told_of_fork(cx, from, sender, has_grown),
@@ -255,6 +257,9 @@ impl Membership {
         }
         // A peer with no view has no id, and so no vote.
         let Some(view) = &self.view else { return };
+        if self.presence.unconfirmed_name(view).is_some() {
+            return self.put_off(paxos_call);
+        }
         let Some((id, member)) = self.presence.voter(view) else { return };
         if matches!(paxos_call.hop, Hop::ToUp | Hop::ToAll) {
             return self.delegate.take(cx, view, &self.addresses, id, &paxos_call);
@@ -316,8 +321,8 @@ impl Membership {
     /// Turns away whoever wants to replace a process that has just shown that it runs.
     fn on_present(&mut self, cx: &mut Cx, address: SocketAddr, found: Incarnation) {
         let is_duplicate = |dated: &DatedRequest| {
-            matches!(&dated.request, ChangeRequest::Admit { applicant, predecessor, .. }
-                if *predecessor == Some(found) && applicant.address != address)
+            matches!(&dated.request, request @ ChangeRequest::Admit { predecessor, .. }
+                if *predecessor == Some(found) && !request.succeeds_at(address))
         };
         for dated in self.pending.for_views().filter(|dated| is_duplicate(dated)) {
             if let ChangeRequest::Admit { applicant, incarnation, .. } = &dated.request {

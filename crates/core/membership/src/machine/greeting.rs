@@ -87,7 +87,8 @@ impl Membership {
             .member(drawn)
             .filter(|member| member.is_up() && view.roster_len() > self.tuning.direct_roster)
             .map_or(self.presence.identity.address, |member| member.address);
-        Message::Welcome { fabric: view.fabric(), source }.send(cx, newcomer);
+        let by = self.presence.identity.name.clone();
+        Message::Welcome { fabric: view.fabric(), source, by }.send(cx, newcomer);
         // It may have lost its views, and have data of another history.
         if self.outlives_others(cx.now) {
             Message::Outlived.send(cx, newcomer);

@@ -180,8 +180,11 @@ impl Membership {
     ) -> Admission {
         let (from, sender, protocol) =
             (Endpoint::Peer(address), envelope.sender, envelope.protocol);
+        let message = (protocol == Protocol::Membership).then(|| envelope.message().ok()).flatten();
         if kinship == Some(Kinship::Ahead) {
-            self.note_ahead(cx.now, address, sender);
+            let author = message.as_ref().and_then(Message::author).zip(self.view.as_ref());
+            let named = author.and_then(|(name, view)| view.find(name));
+            self.note_ahead(cx.now, address, Sender { peer: sender.peer.or(named), ..sender });
         }
         let is_refused = self.strangers.has_refused(cx.now, sender);
         let read_if = |holds| if holds { Admission::Read } else { Admission::Ignore };
@@ -200,7 +203,6 @@ impl Membership {
                 _ => Admission::Ignore,
             };
         }
-        let message = envelope.message().ok().filter(|_| protocol == Protocol::Membership);
         match (kinship, message) {
             (kinship, Some(Message::TakeOver(message))) => {
                 if kinship == Some(Kinship::Ahead) && !is_refused {

@@ -9,6 +9,7 @@ mod greeting;
 mod histories;
 mod moving;
 mod own_address;
+mod own_name;
 mod proposing;
 mod removal;
 mod stopping;
@@ -37,6 +38,7 @@ use founding::Greeters;
 use greeting::Greetings;
 pub use histories::Admission;
 use own_address::OwnAddress;
+use own_name::OwnName;
 use selvedge_detector::Detector;
 use selvedge_types::dating::{OrderId, Stamp};
 use selvedge_types::disk::{DiskDone, DiskError};
@@ -69,6 +71,7 @@ pub struct Membership {
     /// When members first and last said that another has this peer's address.
     address_taken: Option<(Time, Time)>,
     own_address: OwnAddress,
+    own_name: OwnName,
     voter: Voter,
     /// A call about a version that this peer has yet to reach, or may not vote on yet.
     early_call: Option<PaxosCall>,
@@ -142,6 +145,7 @@ impl Membership {
             addresses: Addresses::default(),
             address_taken: None,
             own_address: OwnAddress::default(),
+            own_name: OwnName::default(),
             voter: Voter::default(),
             early_call: None,
             delegate: Delegate::default(),

@@ -1,12 +1,12 @@
 //! Addresses that change, and addresses that another member has.
 
 use super::Membership;
-use crate::Sighting;
 use crate::requests::ChangeRequest;
+use crate::{Foothold, Sighting};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Cx, Duration, PeerId, SmolStr, Time};
-use selvedge_view::MemberRequest;
+use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_view::{Claim, MemberRequest};
 
 /// A member that has left an address is marked down well within this time.
 const TAKEN_FOR: Duration = Duration::from_secs(15);
@@ -21,10 +21,15 @@ impl Membership {
         self.on_moved(cx);
     }
 
-    /// Takes a change of its [`crate::Identity::anchor`].
-    pub fn set_anchor(&mut self, cx: &mut Cx, anchor: Option<SmolStr>) {
-        self.presence.identity.anchor = anchor;
+    /// Takes a change of its [`crate::Identity::foothold`].
+    pub fn set_foothold(&mut self, cx: &mut Cx, foothold: Foothold) {
+        self.presence.identity.foothold = foothold;
         self.on_moved(cx);
+    }
+
+    /// What this process says for its address on new links.
+    pub fn claim(&self) -> Claim {
+        self.presence.claim(self.view.as_deref(), &self.view_log)
     }
 
     fn on_moved(&mut self, cx: &mut Cx) {
@@ -34,6 +39,7 @@ impl Membership {
             }
             request => matches!(request, ChangeRequest::Admit { .. }),
         });
+        self.forget_vouchers();
         self.proposer_client.forgive();
         self.ask_for_needs(cx);
         self.work_at = Time(0);
@@ -53,7 +59,7 @@ impl Membership {
         self.addresses.moved()
     }
 
-    /// A member would not open a link, since another that is up has this peer's address.
+    /// A member would not open a link, since another process has this peer's address.
     pub fn on_address_taken(&mut self, cx: &mut Cx, cause: String) {
         let span = self.address_taken.filter(|&(_, last)| cx.now - last < TAKEN_FOR);
         let since = span.map_or(cx.now, |(since, _)| since);

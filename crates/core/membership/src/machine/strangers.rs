@@ -3,7 +3,8 @@
 use super::Membership;
 use crate::presence::Ending;
 use crate::wire::MembershipMessage as Message;
-use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, string::String, vec::Vec};
 use selvedge_types::net::{Endpoint, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, History, PeerId, RateLimit, Source, Time};
 use selvedge_view::View;
@@ -45,8 +46,9 @@ pub(super) enum Difference {
 #[derive(Default)]
 pub(super) struct Strangers {
     met: BTreeMap<SocketAddr, (Difference, Time)>,
-    /// The members that are past a cold start which this one has not crossed, with their strands.
-    ahead: BTreeMap<PeerId, (u32, Time)>,
+    /// The members that are past a cold start which this one has not crossed, with their strands and
+    /// where they are.
+    ahead: BTreeMap<PeerId, (u32, SocketAddr, Time)>,
     /// The strands that are ignored, and until when.
     refused: BTreeMap<u32, Time>,
     /// Since when it has had no majority, whenever it heard of a later history.
@@ -191,10 +193,14 @@ impl Membership {
     /// Counts a process that is past a cold start. Once they are enough, their view is judged anew.
     pub(super) fn note_ahead(&mut self, now: Time, address: SocketAddr, sender: Sender) {
         let Some(view) = self.view.as_ref().filter(|it| it.roster_len() <= COUNTED) else { return };
-        let Some(peer) = view.peer_at(Endpoint::Peer(address)).or(sender.peer) else { return };
+        // This view may be too old to show who is where.
+        let known = self.strangers.ahead.iter().find(|(_, it)| it.1 == address).map(|it| *it.0);
+        let Some(peer) = sender.peer.or(known).or(view.peer_at(Endpoint::Peer(address))) else {
+            return;
+        };
         let was_backed = self.is_backed(now, sender);
-        self.strangers.ahead.retain(|_, (_, at)| now - *at < PATIENCE);
-        self.strangers.ahead.insert(peer, (sender.strand, now));
+        self.strangers.ahead.retain(|_, (_, other, at)| *other != address && now - *at < PATIENCE);
+        self.strangers.ahead.insert(peer, (sender.strand, address, now));
         if !was_backed && self.is_backed(now, sender) {
             self.strangers.refused.remove(&sender.strand);
         }
@@ -203,7 +209,7 @@ impl Membership {
     /// Whether half of the roster has lately shown the strand of `sender`.
     pub(super) fn is_backed(&self, now: Time, sender: Sender) -> bool {
         let is_backer =
-            |(strand, at): &&(u32, Time)| *strand == sender.strand && now - *at < PATIENCE;
+            |(strand, _, at): &&(u32, _, Time)| *strand == sender.strand && now - *at < PATIENCE;
         let backers = self.strangers.ahead.values().filter(is_backer).count();
         self.view.as_ref().is_some_and(|view| backers * 2 >= view.roster_len())
     }
@@ -211,7 +217,10 @@ impl Membership {
     /// Has the members show their strands.
     pub(super) fn count_backers(&mut self, cx: &mut Cx) {
         let Some(view) = self.view.clone().filter(|it| it.roster_len() <= COUNTED) else { return };
-        view.members().for_each(|(_, member)| self.tell(cx, member.address, Message::Hello));
+        let seeds = self.presence.identity.seeds.iter().copied().take(COUNTED);
+        let all =
+            BTreeSet::from_iter(view.members().map(|(_, member)| member.address).chain(seeds));
+        all.into_iter().for_each(|address| self.tell(cx, address, Message::Hello));
     }
 
     /// Sends a message whose envelope shows this history, unless too many have been sent.

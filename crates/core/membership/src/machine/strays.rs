@@ -37,9 +37,16 @@ impl Membership {
         self.view.as_ref().is_some_and(|view| self.presence.is_stray(view))
     }
 
-    /// Where that is, if so.
+    /// Whether it is known to be elsewhere, and does not only wait for others to look its name up.
+    fn is_elsewhere(&self, view: &View) -> bool {
+        self.presence.is_misplaced(view)
+            || self.presence.is_stray(view) && self.own_name.objection.is_some()
+    }
+
+    /// Where it is listed, if it is known to be elsewhere.
     pub fn listed_at(&self) -> Option<String> {
-        let member = self.presence.member(self.view.as_ref()?).filter(|_| self.is_stray())?;
+        let member =
+            self.presence.member(self.view.as_ref().filter(|it| self.is_elsewhere(it))?)?;
         Some(member.anchor.as_ref().map_or(member.address.to_string(), ToString::to_string))
     }
 
@@ -57,8 +64,10 @@ impl Membership {
             return Some(format!("its folder belongs to {history}, and it has no vote. {advice}"));
         }
         let listed = self.listed_at().filter(|_| self.search.found.is_none())?;
+        let objection = self.own_name.objection.as_ref().map(|it| format!(" ({it})"));
+        let objection = objection.unwrap_or_default();
         Some(format!(
-            "it has no vote on a machine that is not at {listed}, where its view lists it, and it has \
+            "it has no vote on a machine that is not at {listed}{objection}, where its view lists it, and it has \
              found no majority to admit it. Start enough peers where they are listed. If those will \
              never run again, give `selvedge take-over`"
         ))
@@ -75,6 +84,10 @@ impl Membership {
         let Some(id) = self.presence.id.filter(|_| self.presence.is_stray(view)) else {
             return Time::NEVER;
         };
+        let is_elsewhere = self.is_elsewhere(view);
+        if !is_elsewhere && !self.own_name.is_overdue() {
+            return Time::NEVER;
+        }
         if self.search.found.take_if(|(_, at)| cx.now - *at > ANSWER_LIFE).is_some() {
             self.drop_own(|request| matches!(request, ChangeRequest::Admit { .. }));
         }
@@ -86,17 +99,22 @@ impl Membership {
             let seed = seeds.get(draw % seeds.len().max(1)).copied();
             let known = seed.into_iter().chain(self.search.found.map(|it| it.0));
             for to in members.take(ASKED).map(|(_, member)| member.address).chain(known) {
-                Message::AskForMajority(id).send(cx, to);
+                Message::AskForMajority(is_elsewhere.then_some(id)).send(cx, to);
             }
         }
         self.search.ask_at
     }
 
     /// An earlier proof may rest on originals that have just crashed.
-    pub(super) fn on_ask_for_majority(&mut self, cx: &mut Cx, from: SocketAddr, peer: PeerId) {
-        if self.view.as_ref().is_some_and(|view| view.member(peer).is_some()) {
-            self.search.strays.insert(peer, cx.now);
-        }
+    pub(super) fn on_ask_for_majority(
+        &mut self,
+        cx: &mut Cx,
+        from: SocketAddr,
+        peer: Option<PeerId>,
+    ) {
+        let listed =
+            peer.filter(|&peer| self.view.as_ref().is_some_and(|it| it.member(peer).is_some()));
+        self.search.strays.extend(listed.map(|peer| (peer, cx.now)));
         if self.has_majority(cx.now) {
             self.search.askers.entry(from).or_insert(cx.now);
             self.want_proof(cx);

@@ -103,7 +103,8 @@ impl Membership {
             self.keep_checking(cx, &view);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
-            due = due.min(self.check_address(cx, &view)).min(self.seek_fabric(cx, &view));
+            due = due.min(self.check_address(cx, &view)).min(self.confirm_name(cx, &view));
+            due = due.min(self.seek_fabric(cx, &view));
             self.answer_take_overs(cx, &view);
             due = due.min(self.campaign(cx, &view)).min(self.visit_seeds(cx, &view));
             let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));
@@ -186,6 +187,9 @@ impl Membership {
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
             _ if self.doubts_address(view) => "another member may be at its address",
+            _ if self.presence.unconfirmed_name(view).is_some() => {
+                "too few members have found that its DNS name leads to it"
+            }
             Some(Err(cause)) => cause,
             Some(Ok(())) if view.roster_len() == 1 && self.presence.id.is_none() => {
                 "a fabric of one peer first admits the peer that its renewed credentials name"

@@ -1,6 +1,6 @@
 //! Keeps a second copy of a peer from displacing the first while that still runs.
 //!
-//! A process that asks from the listed address has taken over the port, so it needs no check.
+//! A process whose machine has the listed address has taken over the port, so it needs no check.
 
 use crate::Tuning;
 use crate::wire::MembershipMessage;
@@ -29,7 +29,7 @@ impl DuplicateCheck {
     }
 }
 
-/// The listed processes that someone at another address wants to replace.
+/// The listed processes that someone elsewhere wants to replace.
 #[derive(Default)]
 pub(crate) struct DuplicateChecks(BTreeMap<(SocketAddr, Incarnation), DuplicateCheck>);
 

@@ -353,6 +353,7 @@ mod tests {
             versions: vec![],
             card: None,
             anchor: None,
+            has_address: true,
         }
     }
 

@@ -11,6 +11,7 @@ mod lifecycle;
 mod measure;
 mod model_check;
 mod moves;
+mod names;
 mod orders;
 mod pace;
 mod schedules;

@@ -453,7 +453,8 @@ fn a_mover_that_was_replaced_at_its_old_address_does_not_end_its_successor() {
 fn move_all_with_their_names(world: &mut World, peers: usize) -> Vec<usize> {
     let moved = make_images(world, peers);
     for (from, &to) in moved.iter().enumerate() {
-        world.hosts[to].identity.anchor = world.hosts[from].identity.anchor.take();
+        world.hosts[to].identity.foothold.anchor =
+            world.hosts[from].identity.foothold.anchor.take();
     }
     moved
 }
@@ -480,7 +481,8 @@ fn a_start_votes_only_once_the_listed_name_leads_to_it() {
     let mut world = World::running(1, 3, 3);
     world.name_all();
     let moved = move_all_with_their_names(&mut world, 3);
-    let rename = |&at: &usize| world.hosts[at].identity.anchor.replace(format!("n{at}:1").into());
+    let rename =
+        |&at: &usize| world.hosts[at].identity.foothold.anchor.replace(format!("n{at}:1").into());
     let listed = Vec::from_iter(moved.iter().map(rename));
     start_copies(&mut world, &moved);
     assert_waiting(&mut world, &moved);

@@ -22,6 +22,8 @@ enum Also {
     Readdresses,
     /// The same, and peers have names, which move to new machines with their folders.
     Names,
+    /// The same, and each machine leads its peer's name to itself, whatever the DNS has.
+    OwnResolvers,
 }
 
 struct Schedule {
@@ -64,8 +66,13 @@ impl Schedule {
         if self.also == Also::Empties && !self.has_emptied && self.world.rng.one_in(3) {
             (self.world.hosts[to].bench.disk, self.has_emptied) = (Disk::new(0), true);
         }
-        if has_ended && !self.world.rng.one_in(4) {
-            self.world.hosts[to].identity.anchor = self.world.hosts[from].identity.anchor.take();
+        let takes_name = has_ended && !self.world.rng.one_in(4);
+        let [old, new] = self.world.hosts.get_disjoint_mut([from, to]).unwrap();
+        if self.also == Also::OwnResolvers {
+            new.identity.foothold = old.identity.foothold.clone();
+            new.is_self_named = !takes_name || std::mem::replace(&mut old.is_self_named, true);
+        } else if takes_name {
+            new.identity.foothold.anchor = old.identity.foothold.anchor.take();
         }
         self.world.start(to);
     }
@@ -102,7 +109,7 @@ impl Schedule {
         self.world.rng.shuffle(&mut some);
         some.truncate(1 + self.world.rng.below(self.peers as u64) as usize);
         let has_room = self.world.hosts.len() < MOST_HOSTS;
-        let readdresses = matches!(self.also, Also::Readdresses | Also::Names);
+        let readdresses = matches!(self.also, Also::Readdresses | Also::Names | Also::OwnResolvers);
         match self.world.rng.below(8) {
             0 if has_room && readdresses => some.into_iter().for_each(|at| self.readdress(at)),
             0 | 1 if has_room => some.into_iter().for_each(|at| self.copy(at)),
@@ -154,7 +161,7 @@ impl Schedule {
 /// The world panics at a fork. Gives how many of the later hosts were admitted.
 fn wander(seed: u64, peers: usize, also: Also) -> usize {
     let mut world = World::running(seed, peers, 3);
-    if also == Also::Names {
+    if matches!(also, Also::Names | Also::OwnResolvers) {
         world.name_all();
     }
     let (records, unused) = Default::default();
@@ -216,4 +223,9 @@ fn live_changes_of_address_fork_nothing() {
 #[test]
 fn names_that_move_with_their_folders_fork_nothing() {
     check(Also::Names);
+}
+
+#[test]
+fn machines_that_resolve_their_own_names_fork_nothing() {
+    check(Also::OwnResolvers);
 }

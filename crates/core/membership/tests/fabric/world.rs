@@ -1,7 +1,7 @@
 //! Real membership machines on a model network, which checks that they never disagree.
 
 use selvedge_membership::{
-    Admission, Identity, Membership, Notice, SoleRights, Tuning, founding_files,
+    Admission, Foothold, Identity, Membership, Notice, SoleRights, Tuning, founding_files,
 };
 use selvedge_store::testing::{Bench, Disk};
 use selvedge_testkit::{Input, Network, Nodes, Packet, address, ms, node_at};
@@ -27,6 +27,8 @@ pub struct Host {
     pub trust_level: Option<TrustLevel>,
     pub fatal: Option<String>,
     pub disk_delay: Duration,
+    /// Whether only its own resolver leads its name to it.
+    pub is_self_named: bool,
     site: usize,
     is_disk_busy: bool,
 }
@@ -106,7 +108,7 @@ impl World {
             site: format!("s{site}").into(),
             address: address(at),
             region: None,
-            anchor: None,
+            foothold: Foothold::LOOPBACK,
             weight: 1,
             kinds: vec![],
             versions: vec![],
@@ -123,6 +125,7 @@ impl World {
             trust_level: None,
             fatal: None,
             disk_delay: ms(1),
+            is_self_named: false,
             site,
             is_disk_busy: false,
         });
@@ -175,7 +178,7 @@ impl World {
         let (to, identity) = (self.add_host(), self.hosts[from].identity.clone());
         let seeds = (0..=to).map(address).collect();
         self.hosts[to].identity =
-            Identity { address: address(to), anchor: None, seeds, ..identity };
+            Identity { address: address(to), foothold: Foothold::LOOPBACK, seeds, ..identity };
         self.hosts[to].bench.disk = self.hosts[from].bench.disk.clone();
         to
     }
@@ -193,9 +196,10 @@ impl World {
 
     /// Has a name lead to this host, or none.
     pub fn set_anchor(&mut self, at: usize, anchor: Option<SmolStr>) {
-        self.hosts[at].identity.anchor = anchor.clone();
+        self.hosts[at].identity.foothold.anchor = anchor;
+        let foothold = self.hosts[at].identity.foothold.clone();
         if self.hosts[at].machine.is_some() {
-            self.with(at, |machine, cx| machine.set_anchor(cx, anchor));
+            self.with(at, |machine, cx| machine.set_foothold(cx, foothold));
         }
     }
 
@@ -209,7 +213,7 @@ impl World {
     /// Has the next start on the host `at` be this peer's, with the name from [`World::name_all`].
     pub fn house(&mut self, peer: usize, at: usize) {
         let identity = &mut self.hosts[at].identity;
-        (identity.name, identity.anchor) =
+        (identity.name, identity.foothold.anchor) =
             (format!("p{peer}").into(), Some(format!("h{peer}:1").into()));
     }
 
@@ -333,6 +337,22 @@ impl World {
             return self.kill(at);
         }
         self.check_addresses(at);
+        self.look_up(at);
+    }
+
+    /// A name leads to the host that has it as its anchor, and of several to one that runs.
+    fn look_up(&mut self, at: usize) {
+        for name in std::mem::take(&mut self.hosts[at].bench.out.look_ups) {
+            let named = self.hosts.iter().enumerate().filter(|&(other, host)| {
+                host.identity.foothold.anchor.as_ref() == Some(&name)
+                    && (other == at || !host.is_self_named)
+            });
+            let best = named.max_by_key(|&(other, host)| (other == at, host.machine.is_some()));
+            let found = Vec::from_iter(best.map(|(other, _)| address(other)));
+            if self.hosts[at].machine.is_some() {
+                self.with(at, |machine, cx| machine.on_looked_up(cx, name, found));
+            }
+        }
     }
 
     fn check_addresses(&mut self, at: usize) {

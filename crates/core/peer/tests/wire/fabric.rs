@@ -97,7 +97,7 @@ fn identity(node: usize, sites: usize) -> Identity {
         site: format!("s{}", node % sites).into(),
         address: address(node),
         region: None,
-        anchor: None,
+        foothold: selvedge_peer::Foothold::LOOPBACK,
         weight: 1,
         kinds: vec!["list".into()],
         versions: Vec::new(),

@@ -1,10 +1,10 @@
 //! A peer's own address and its seeds', which may change while it runs.
 
 use super::options::Options;
-use crate::cli::{is_name, own_anchor, parse_seed, resolve_peer, resolve_seeds};
+use crate::cli::{find_foothold, is_name, parse_seed, resolve_peer, resolve_seeds};
 use anyhow::Result;
-use selvedge_live::{Alarm, Host, PeerHandle};
-use selvedge_types::{SmolStr, net::Endpoint};
+use selvedge_live::{Alarm, Foothold, Host, PeerHandle};
+use selvedge_types::net::Endpoint;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ impl Glances {
 pub struct Addresses {
     pub listen: SocketAddr,
     pub advertise: SocketAddr,
-    pub anchor: Option<SmolStr>,
+    pub foothold: Foothold,
     pub seeds: Vec<SocketAddr>,
     given: String,
     given_listen: String,
@@ -59,7 +59,7 @@ impl Addresses {
         let mut addresses = Addresses {
             listen,
             advertise,
-            anchor: None,
+            foothold: Foothold::LOOPBACK,
             seeds,
             given,
             given_listen,
@@ -67,7 +67,7 @@ impl Addresses {
             was_local,
         };
         addresses.advertise = addresses.own().unwrap_or(advertise);
-        addresses.anchor = own_anchor(&addresses.given, addresses.advertise)?;
+        addresses.foothold = find_foothold(&addresses.given, addresses.advertise)?;
         Ok(addresses)
     }
 
@@ -93,25 +93,24 @@ impl Addresses {
         let is_bound = self.advertise.ip().is_loopback() || !self.listen.ip().is_unspecified();
         let is_fixed = !is_name(&self.given) && is_bound;
         let has_names = self.given_seeds.iter().any(|seed| is_name(seed));
-        if is_fixed && !has_names && !is_name(&self.given_listen) {
-            return None;
-        }
+        let is_final = is_fixed && !has_names && !is_name(&self.given_listen);
         let mut glances = Glances::default();
-        loop {
+        // A machine may let a peer listen on an address that it has yet to get.
+        while !(is_final && self.foothold.has_address) {
             alarm.sleep(GLANCE).await;
             if !glances.call_for_look(is_local(self.advertise)) {
                 continue;
             }
             let (seeds, old_seeds) = (self.seeds.clone(), self.seeds.clone());
-            let old_anchor = self.anchor.clone();
+            let old_foothold = self.foothold.clone();
             let is_short = seeds.len() < self.given_seeds.len();
             let is_lost = peer.visit(move |host| doubts_seeds(host, &seeds, is_short)).await?;
             self = tokio::task::spawn_blocking(move || self.renewed(is_lost)).await.ok()?;
             let (listen, address, seeds) = (self.listen, self.advertise, self.seeds.clone());
-            let anchor = self.anchor.clone();
+            let foothold = self.foothold.clone();
             let update = move |host: &mut Host| {
-                if anchor != old_anchor {
-                    host.set_anchor(anchor);
+                if foothold != old_foothold {
+                    host.set_foothold(foothold);
                 }
                 if let Err(error) = host.listen_on(listen) {
                     tracing::warn!("{error:#}");
@@ -123,6 +122,7 @@ impl Addresses {
             };
             peer.visit(update).await?;
         }
+        None
     }
 
     fn renewed(mut self, with_seeds: bool) -> Addresses {
@@ -132,7 +132,7 @@ impl Addresses {
         found.sort_by_key(|it| (it.is_ipv4() != self.listen.is_ipv4(), *it != self.listen));
         self.listen = found.into_iter().find(|it| is_local(*it)).unwrap_or(self.listen);
         self.advertise = self.own().unwrap_or(self.advertise);
-        self.anchor = own_anchor(&self.given, self.advertise).unwrap_or(self.anchor);
+        self.foothold = find_foothold(&self.given, self.advertise).unwrap_or(self.foothold);
         self
     }
 }

@@ -152,7 +152,7 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         credentials,
         listen: addresses.listen,
         advertise: addresses.advertise,
-        anchor: addresses.anchor.clone(),
+        foothold: addresses.foothold.clone(),
         seeds: addresses.seeds.clone(),
         size,
         weight,
@@ -192,16 +192,15 @@ pub(super) fn signals() -> SigSet {
     SigSet::from_iter([SIGTERM, SIGINT, SIGUSR1, SIGHUP, SIGUSR2])
 }
 
-/// A process that asks from its peer's listed address passes for the heir of the one that was there.
+/// A process whose machine has its peer's listed address passes for the heir of the one that was there.
 /// Binding the port proves that, unless it listens on another.
 async fn ensure_sole_process(settings: &Settings) -> Result<()> {
     const SILENCE: Duration = Duration::from_secs(5);
-    let Settings { credentials, listen, advertise, anchor, .. } = settings;
+    let Settings { credentials, listen, advertise, foothold, .. } = settings;
     let is_bound = listen.port() == advertise.port()
         && (listen.ip().is_unspecified() || listen.ip() == advertise.ip());
-    let is_local = anchor.is_some() || advertise.ip().is_loopback();
     ensure!(
-        is_bound || !is_local || !runs_at(credentials, *advertise, SILENCE).await?,
+        is_bound || !foothold.has_address || !runs_at(credentials, *advertise, SILENCE).await?,
         "{} already runs at {advertise}, which this process would advertise. Stop that one first",
         credentials.name
     );
