@@ -1,9 +1,11 @@
 //! Callers offer more than the fabric serves.
 
 use crate::strain;
-use crate::support::{each_seed, passing_runs};
+use crate::support::{assert_median, each_seed, mean, passing_runs, passing_runs_of};
 use rayon::prelude::*;
-use selvedge_scenario::{Promise, Violation};
+use selvedge_scenario::{Promise, Report, Scenario, Violation};
+use std::ops::Range;
+use std::sync::LazyLock;
 
 #[test]
 fn a_burst_of_role_requests_leaves_a_thin_line_free_when_it_ends() {
@@ -67,7 +69,7 @@ fn hosts_with_a_quarter_to_spare_refuse_nothing_through_stalls_and_a_sites_loss(
     let freeze = "{ at = '2s', kind = 'pause', who = 'peers:100%', lasts = '700ms', every = '4s' }";
     let loss = "{ at = '2s', kind = 'power_loss', who = 'site:0', lasts = '3s' }";
     for fault in [freeze.into(), format!("{stalls}, {loss}")] {
-        for run in passing_runs(&format!(
+        let runs = passing_runs(&format!(
             "name = 'x'
             duration = '9s'
             fabric = {{ peers = 48, sites = 6, roles = 150, slots = 512, wan_rtt = ['10ms', '120ms'] }}
@@ -83,16 +85,18 @@ fn hosts_with_a_quarter_to_spare_refuse_nothing_through_stalls_and_a_sites_loss(
             stand_ins = true
             cpu_cost_percent = 1500
             host = {{ peers = 4, packet_us = 275, megabyte_us = 17000, handshake_us = 4000 }}"
-        )) {
-            let (busy, causes) = (run.busy_percent_by_second[1], run.report.failure_causes);
-            assert!((68..=82).contains(&busy) && causes.is_empty(), "{fault}: {busy}% busy, {causes:?}");
+        ));
+        let busy = mean(&runs, |run| run.busy_percent_by_second[1] as f64);
+        assert!((68.0..=82.0).contains(&busy), "the load keeps these hosts {busy}% busy");
+        for run in runs {
+            assert!(run.report.failure_causes.is_empty(), "{fault}: {}", run.report);
         }
     }
 }
 
 #[test]
 fn chunks_wait_under_3_s_when_the_sites_lines_are_offered_twice_what_they_carry() {
-    let runs = passing_runs(
+    let scenario = Scenario::parse(
         "name = 'x'
         duration = '24s'
         fabric = { peers = 10, sites = 5, roles = 10, slots = 256, wan_rtt = ['20ms', '100ms'] }
@@ -106,15 +110,16 @@ fn chunks_wait_under_3_s_when_the_sites_lines_are_offered_twice_what_they_carry(
         mix = { chunk_get = 9, role_write = 1 }
         chunk_sizes = { 64KiB = 1 }",
     );
-    let mut misses = Vec::new();
-    for run in runs {
+    let runs = passing_runs_of(&scenario.unwrap(), 1..=9);
+    for run in &runs {
         let [_, _, during, _, after] = &run.report.goodput.phases[..] else { panic!() };
-        let (p99, unserved) = (during.all.served_p99_ms, after.all.sent - after.all.served);
         assert!(during.all.refused > 0, "{during:?}");
         assert_eq!(run.marks.get("router-window-refuses"), None, "calls go before chunks");
-        misses.extend((p99 >= Some(3000.0) || unserved > 0).then_some((p99, unserved)));
+        assert_eq!(after.all.served, after.all.sent, "the lines' queues stand");
     }
-    assert!(misses.is_empty(), "the lines' queues stand: {misses:?}");
+    assert_median(&runs, "p99", 2550.0, |it| {
+        it.report.goodput.phases[2].all.served_p99_ms.unwrap()
+    });
 }
 
 #[test]
@@ -147,29 +152,36 @@ const THOUSAND: &str = "name = 'thousand'
         sim = { stand_ins = true, cpu_cost_percent = 300, host = { peers = 16, slowness_percent = [700, 1000], \
             packet_us = 55, megabyte_us = 3400, handshake_us = 800, view_us = 1000 } }";
 
-#[test]
-fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
-    assert_eq!(strain::run(THOUSAND, 1).running_marked_down, 0);
+/// Each takes minutes, and may only be late.
+fn thousands(seeds: Range<u64>) -> Vec<Report> {
+    let reports: Vec<_> = seeds.into_par_iter().map(|it| strain::report(THOUSAND, it)).collect();
+    let is_late = |it: &Violation| matches!(it.promise, Promise::Liveness | Promise::Convergence);
+    for report in &reports {
+        assert!(report.violations.iter().all(is_late), "{report}");
+    }
+    reports
 }
 
+static THOUSANDS: LazyLock<Vec<Report>> = LazyLock::new(|| thousands(21..32));
+
+#[test]
+fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
+    let figures = THOUSANDS.iter().map(|it| (it.violations.len(), it.running_marked_down));
+    let flawless = figures.clone().filter(|&it| it == (0, 0)).count();
+    assert!(2 * flawless > THOUSANDS.len(), "late, and marked down: {:?}", Vec::from_iter(figures));
+}
+
+/// About one seed in four shows it.
 #[test]
 #[should_panic(expected = "a returned peer stays behind")]
 fn known_issue_one_of_a_thousand_overloaded_peers_can_stay_behind_after_its_sites_return() {
-    // About one seed in four shows it, and any change to the core shifts which. Each takes minutes.
-    for seeds in [21..31, 11..21] {
-        let reports: Vec<_> =
-            seeds.into_par_iter().map(|it| strain::report(THOUSAND, it)).collect();
-        let is_late =
-            |it: &Violation| matches!(it.promise, Promise::Liveness | Promise::Convergence);
-        for report in &reports {
-            assert!(report.violations.iter().all(is_late), "{report}");
-        }
-        for report in &reports {
-            let is_behind =
-                report.violations.iter().any(|it| it.detail.contains("the faults have ended"));
-            assert!(!is_behind, "a returned peer stays behind: {report}");
-        }
-    }
+    let check = |report: &Report| {
+        let is_behind =
+            report.violations.iter().any(|it| it.detail.contains("the faults have ended"));
+        assert!(!is_behind, "a returned peer stays behind: {report}");
+    };
+    THOUSANDS.iter().for_each(check);
+    thousands(11..21).iter().for_each(check);
 }
 
 #[test]

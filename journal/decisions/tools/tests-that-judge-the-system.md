@@ -1,0 +1,24 @@
+# Tests that judge the system, not the seed
+
+**The problem.** Several simulated tests held one seed to a limit that other seeds broke, so any change to the core could flip them. Others were lax. An independent reading of the tests listed ten.
+
+**The rule.** Promises hold on every seed. A measure is judged by its median or mean over several. Where some seeds break a limit, that is a known issue with an expected failure.
+
+The limits come from `sim` at `582652bd`, on 20 seeds, or 10 for the costs, `hot-crowd` and the regions. A hundred did not fit.
+
+| Test | Over those seeds | Was | Is |
+|---|---|---|---|
+| Homes' blackout, reads' p99 | 351 to 429 ms | 1,500 on one seed | 1,500 on each of five, and a median of 500 |
+| Its chunk writes' p99, which is the slowest of 55 | 0.5 to 3.4 s | 5 s on one seed | A median of 3 s |
+| A calm home of 24 | The busiest sent 105 to 428 kbit/s, and the mean home 58 to 106 | 200 for the busiest, on one seed | Over eight seeds, 95 for the mean home and 320 for the busiest |
+| Stolen time | **4 of 20 failed requests,** up to 67 | None on seed 1 | None in most of eleven |
+| Chunks on full lines, p99 | 1.2 to 3.1 s | 3 s on each of three | A median of 2.55 s over nine |
+| Hosts with a quarter to spare | 73 to 82% busy, and no failure | 68 to 82 on each | That describes the load, so it is a mean. No failure on each |
+| Frames for a chunk read | 3.02 to 3.30 | 3.3 on seed 1, which had the most | The mean of three. The other costs' limits fell as their means did |
+| A thousand overloaded peers | Not rerun; about one seed in four stays behind | Seed 1 | Most of the eleven seeds that its expected failure runs anyway |
+
+Two of these were no matter of margins. Half of all seeds broke the calm home's limit, and a fifth that of stolen time. Both are now known issues.
+
+**Left as they were.** `hot-crowd`, the very thin lines and the regions passed on every seed, with room. Hosts that handshakes starve are held to a promised limit.
+
+**The price.** A median sees a fault that spoils under half of the seeds less often than one seed does, which saw it no more often than it failed for nothing. The tests take about 18 more minutes of processor time.
