@@ -1,13 +1,16 @@
 //! An origin whose folders are pages of links, as nginx and Apache make them.
 
-use crate::requests::{Answer, Requests, fault};
-use crate::walk::Server;
-use html5gum::{Token, Tokenizer};
-use percent_encoding::percent_decode_str;
+use crate::answer::Answer;
+use crate::budget::Account;
+use crate::page::{self, Mark, name_in};
+use crate::requests::{Requests, fault, leaf};
+use crate::walk::{Detail, Folder, Reading, Server};
 use reqwest::Method;
-use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING};
+use reqwest::header::{ETAG, LINK};
 use selvedge_dataset::escape;
-use selvedge_mirror::{Fault, Listed, Validator};
+use selvedge_mirror::Fault;
+use selvedge_types::Hash;
+use std::collections::{BTreeSet, VecDeque};
 use url::Url;
 
 pub struct Folders {
@@ -16,90 +19,171 @@ pub struct Folders {
     pub root: Url,
 }
 
-/// The names that a folder's page links to, in order, with a `/` after each folder's.
-fn names_in(page: &[u8], folder: &Url) -> Vec<Vec<u8>> {
-    let decoded = |url: &Url| Vec::from_iter(percent_decode_str(url.path()));
-    let (above, mut names) = (decoded(folder), Vec::new());
-    for Ok(token) in Tokenizer::new(page) {
-        if let Token::StartTag(tag) = token
-            && *tag.name == b"a"
-            && let Some(link) = tag.attributes.get(&b"href"[..])
-            && let Ok(url) = folder.join(&String::from_utf8_lossy(link))
-            && url.origin() == folder.origin()
-            && url.query().is_none()
-            && let Some(name @ [_, ..]) = decoded(&url).strip_prefix(&above[..])
-            && !name[..name.len() - 1].contains(&b'/')
-            && name != b"/"
-        {
-            names.push(name.to_vec());
+/// The address of `path` under that of a folder.
+pub fn beneath(folder: &Url, path: &[u8]) -> Url {
+    let mut url = folder.clone();
+    url.set_path(&format!("{}{}", folder.path(), escape(path)));
+    url.set_query(None);
+    url
+}
+
+/// A listing whose pages are being read.
+struct Pages {
+    folder: Folder,
+    /// Where the first has been found.
+    at: Url,
+    due: VecDeque<Url>,
+    seen: BTreeSet<Hash>,
+    is_titled: bool,
+    has_parent: bool,
+    has_content: bool,
+}
+
+impl Pages {
+    fn follow(&mut self, mut next: Url) -> Result<(), Fault> {
+        next.set_fragment(None);
+        // The next chapter or the next year is no page of this folder.
+        let is_own = next.host() == self.at.host()
+            && (next.query().is_some() || next.path().starts_with(self.at.path()));
+        if is_own && self.seen.insert(Hash::of(next.as_str().as_bytes())) {
+            self.folder.add_page(next.as_str().len())?;
+            self.due.push_back(next);
         }
+        Ok(())
     }
-    names.sort_unstable();
-    names.dedup();
-    // A page may link to a folder both with its `/` and without.
-    let is_stem = |name: &Vec<u8>| names.binary_search(&[name, &b"/"[..]].concat()).is_ok();
-    names.iter().filter(|it| !is_stem(it)).cloned().collect()
+
+    /// Takes the links of the page that was found at `url`.
+    async fn read(&mut self, page: &[u8], url: &Url) -> Result<(), Fault> {
+        let (at, parent) = (self.at.clone(), self.at.join("..").ok());
+        let (mut base, mut elsewhere) = (None, None);
+        for (number, mark) in page::marks(page).enumerate() {
+            if number % 256 == 255 {
+                tokio::task::yield_now().await;
+            }
+            let resolve = |it: &str| base.as_ref().unwrap_or(url).join(it).ok();
+            match mark {
+                Mark::Title => self.is_titled = true,
+                Mark::Content => self.has_content = true,
+                Mark::Base(link) if base.is_none() => {
+                    base = resolve(&link);
+                    // The names in a folder above are the site's other pages.
+                    let folder = base.as_ref().and_then(|it| it.join(".").ok());
+                    elsewhere = folder.filter(|it| !at.as_str().starts_with(it.as_str()));
+                }
+                Mark::Base(_) => {}
+                Mark::Next(link) => resolve(&link).map_or(Ok(()), |it| self.follow(it))?,
+                Mark::Link(link, is_next) => {
+                    let Some(mut link) = resolve(&link) else { continue };
+                    link.set_fragment(None);
+                    self.has_parent |= parent.as_ref().is_some_and(|it| it.path() == link.path());
+                    if is_next || page::is_paging(&link, &at) {
+                        self.follow(link.clone())?;
+                    }
+                    let inside = name_in(&link, &at).map(|it| (it, link.query().is_some()));
+                    let outside = || Some((name_in(&link, elsewhere.as_ref()?)?, true));
+                    let Some((name, has_address)) = inside.or_else(outside) else { continue };
+                    if is_next && (link.query().is_some() || name.ends_with(b"/")) {
+                        continue;
+                    } else if at.scheme() == "https" && link.scheme() == "http" {
+                        _ = link.set_scheme("https");
+                    }
+                    // A folder's query only orders its page.
+                    if name.ends_with(b"/") {
+                        link.set_query(None);
+                    }
+                    self.folder.add(name, has_address.then_some(Detail::Address(link)))?;
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Folders {
-    fn url(&self, path: &[u8]) -> Url {
-        let mut url = self.root.clone();
-        url.set_path(&format!("{}{}", self.root.path(), escape(path)));
-        url
+    /// Asks for a page of a listing.
+    async fn page(&self, url: &Url) -> Result<Answer, Fault> {
+        let answer = self.requests.send(Method::GET, url).await?;
+        let answer = answer.ok_or_else(|| fault(url, "there is no such folder"))?;
+        if !answer.is_html() || answer.url().as_str().len() > page::LINK_BYTES + url.as_str().len()
+        {
+            return Err(fault(url, "it is not a folder's page in HTML"));
+        }
+        Ok(answer)
     }
 }
 
 impl Server for Folders {
-    /// One that has gone since it was listed has nothing.
-    async fn folder(&self, folder: &[u8]) -> Result<Vec<Listed>, Fault> {
-        let url = self.url(folder);
-        let answer = match self.requests.send(Method::GET, &url).await? {
-            None if folder.is_empty() => return Err(fault(&url, "there is no such folder")),
-            None => return Ok(Vec::new()),
-            Some(answer) => answer,
-        };
-        let at = answer.url().clone();
-        if !at.path().ends_with('/')
-            || !answer.header(CONTENT_TYPE).is_some_and(|it| it.contains("html"))
-        {
+    fn lists_all(&self) -> bool {
+        false
+    }
+
+    async fn folder(
+        &self,
+        path: &[u8],
+        at: Option<Url>,
+        account: &Account,
+    ) -> Result<Folder, Fault> {
+        let url = at.unwrap_or_else(|| beneath(&self.root, path));
+        let mut answer = self.page(&url).await?;
+        let (mut at, is_static) = (answer.url().clone(), answer.header(ETAG).is_some());
+        let seen = BTreeSet::from([Hash::of(at.as_str().as_bytes())]);
+        if !at.path().ends_with('/') {
             return Err(fault(&url, "it is not a folder's page in HTML"));
         }
-        // Nothing else shows whether a body that ends with its connection is whole.
-        let is_framed =
-            answer.header(CONTENT_LENGTH).or(answer.header(TRANSFER_ENCODING)).is_some();
-        let page = answer.listing().await?;
-        if !is_framed
-            && !page.windows(6).rev().take(4096).any(|it| it.eq_ignore_ascii_case(b"</html"))
-        {
-            return Err(fault(&url, "its page may be cut short"));
+        at.set_query(None);
+        let (folder, (due, is_titled, has_parent, has_content)) =
+            (Folder::new(account), Default::default());
+        let mut pages = Pages { folder, at, due, seen, is_titled, has_parent, has_content };
+        let named = |it: Fault| fault(&url, it.cause);
+        loop {
+            let (found, may_be_cut, mut charge) =
+                (answer.url().clone(), answer.may_be_cut(), account.open());
+            let headers =
+                answer.response.headers().get_all(LINK).into_iter().flat_map(|it| it.to_str());
+            let next = headers.filter_map(page::next_in_header).find_map(|it| found.join(it).ok());
+            next.map_or(Ok(()), |it| pages.follow(it)).map_err(named)?;
+            let page = answer.listing(&mut charge).await?;
+            let is_end = |it: &[u8]| it.eq_ignore_ascii_case(b"</html");
+            if may_be_cut && !page.windows(6).rev().take(4096).any(is_end) {
+                return Err(fault(&url, "its page may be cut short"));
+            }
+            pages.read(&page, &found).await.map_err(named)?;
+            let Some(next) = pages.due.pop_front() else { break };
+            drop((page, charge));
+            answer = self.page(&next).await?;
+            if answer.url().path() != next.path() && leaf(answer.url()) != leaf(&next) {
+                return Err(fault(&url, "its next page redirects elsewhere"));
+            }
         }
-        Ok(names_in(&page, &at)
-            .iter()
-            .map(|name| Listed { path: [folder, name].concat(), validator: None })
-            .collect())
+        let Pages { mut folder, at, is_titled, has_parent, has_content, .. } = pages;
+        // A server makes a listing for each request, so a page with a tag is somebody's `index.html`.
+        let is_listing = is_titled || has_parent && !(is_static && folder.is_empty());
+        if leaf(&at) != leaf(&url) && !(is_listing && !folder.is_empty()) {
+            return Err(fault(
+                &url,
+                format_args!("it redirects to {:.300}, which is no listing", at.path()),
+            ));
+        } else if folder.is_empty() && has_content && !is_listing {
+            return Err(fault(
+                &url,
+                "its page lists no file, and is no listing of an empty folder",
+            ));
+        }
+        folder.moved = (at != url).then_some(at);
+        folder.drop_stems();
+        Ok(folder)
     }
 
     async fn file(
         &self,
         method: Method,
         path: &[u8],
-    ) -> Result<Option<(Validator, Answer)>, Fault> {
-        let url = self.url(path);
+        at: Option<Url>,
+    ) -> Result<Option<Reading>, Fault> {
+        let url = at.unwrap_or_else(|| beneath(&self.root, path));
         match self.requests.send(method, &url).await? {
-            Some(it) if it.url().path().ends_with('/') => {
-                Err(fault(&url, crate::requests::LEADS_TO_FOLDER))
-            }
-            answer => Ok(answer.map(|it| (it.validator(), it))),
+            Some(it) => Ok(Some((it.validator(), it.body(&self.requests, url)?))),
+            None => Ok(None),
         }
     }
-}
-
-#[test]
-fn only_links_straight_into_the_folder_are_its_names() {
-    let page = br##"<A HREF="../">up</A> <a href="?C=N;O=D">sort</a> <a href="#top">top</a>
-        <a href="b%20c%FF.csv">x</a> <a href='a&amp;b'>x</a> <a href=/pub/d/>x</a> <a href="d">x</a>
-        <a href="./e:f">x</a> <a href="d/deep">x</a> <a href="%2e%2e/out">x</a> <a href="x%2Fy">x</a>
-        <a href="http://other.example/pub/g">x</a> <a href="mailto:h">x</a> <!-- <a href="i"> -->"##;
-    let names = names_in(page, &"http://origin.example/pub/".parse().unwrap());
-    assert_eq!(names, [&b"a&b"[..], b"b c\xff.csv", b"d/", b"e:f"]);
 }

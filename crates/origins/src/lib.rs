@@ -1,49 +1,54 @@
 //! Runs the slices of mirrors on a live peer, against origins that speak HTTP or S3.
 
 mod addresses;
+mod answer;
+mod budget;
 mod fetches;
 mod folders;
+mod keys;
+mod page;
 mod requests;
 mod s3;
+mod slices;
 mod walk;
 
 pub use fetches::Fetches;
 
+use budget::{Account, Budget};
 use folders::Folders;
-use requests::{Answer, Hosts, Requests};
+use requests::{Hosts, Requests};
 use s3::Bucket;
-use selvedge_dataset::{Cuts, Datasets, Fabric};
+use selvedge_dataset::{Datasets, Fabric};
 use selvedge_live::PeerHandle;
-use selvedge_mirror::{Fault, Listed, Slice, Sliced, Source, Validator};
-use selvedge_role::Resource;
-use selvedge_types::operation::{Operation, Outcome, OutsideEffect};
-use selvedge_types::{Bytes, Duration, Generation, Hash, PinId, RoleId};
+use selvedge_mirror::{Fault, Source};
+use selvedge_types::operation::{Operation, Outcome};
+use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Instant;
+use std::sync::{Arc, OnceLock};
+use tokio::runtime::{Builder, Runtime};
 use url::Url;
-use walk::{Open, Server, Walk};
+use walk::{Folder, Reading, Server};
 
 /// The resource [`selvedge_mirror::RESOURCE`] of one peer.
 #[derive(Clone)]
-pub struct Origins {
-    peer: Arc<OnceLock<PeerHandle>>,
+pub struct Origins(Arc<Shared>);
+
+struct Shared {
+    peer: OnceLock<PeerHandle>,
     hosts: Arc<Hosts>,
-    /// The passes that this peer's roles are in the middle of.
-    passes: Arc<Mutex<BTreeMap<RoleId, Pass>>>,
+    budget: Arc<Budget>,
+    passes: slices::Passes,
+    fetches: fetches::Board,
+    /// Threads of their own, so that TLS and hashing don't hold up the peer's loop.
+    runtime: OnceLock<Result<Runtime, Fault>>,
+    requests: OnceLock<Requests>,
     allows_private: bool,
 }
 
-/// One generation has seen every slice since, so these listings are all from the present pass.
-struct Pass {
-    generation: Generation,
-    open: Open,
-    left: Instant,
-}
-
-/// A pass or a fetch that has not gone on for this long has another owner.
-const ABANDONED: Duration = Duration::from_secs(60);
+/// A slice or a fetch that has not been polled for this long has been called off, or has another owner.
+const ABANDONED: Duration = Duration::from_secs(10);
+/// The most threads that read origins.
+const THREADS: usize = 4;
 
 /// Says why no peer could read `source`, if none could.
 pub fn check(source: &Source) -> Result<(), String> {
@@ -82,33 +87,54 @@ fn web_address(text: &str) -> Result<Url, String> {
 
 impl Origins {
     /// Unless it `allows_private`, it dials only addresses of the public internet.
-    pub fn new(allows_private: bool) -> Origins {
-        Origins {
-            peer: Arc::default(),
-            hosts: Arc::default(),
-            passes: Arc::default(),
-            allows_private,
-        }
+    pub fn new(allows_private: bool, memory_bytes: u64) -> Origins {
+        let (peer, hosts, fetches, runtime, requests) = Default::default();
+        let (budget, passes) = (Budget::within(memory_bytes).into(), slices::Passes::new());
+        Origins(
+            Shared { peer, hosts, budget, passes, fetches, runtime, requests, allows_private }
+                .into(),
+        )
     }
 
     /// Gives it the peer through which it stores what it has read.
     pub fn attach(&self, peer: PeerHandle) {
-        _ = self.peer.set(peer);
+        _ = self.0.peer.set(peer);
     }
 
     async fn datasets(&self) -> Result<Datasets<Peer>, Fault> {
-        let handle = self.peer.wait().clone();
+        let (handle, budget) = (self.0.peer.wait().clone(), self.0.budget.clone());
         let view = handle.visit(|host| host.peer().view().cloned()).await.flatten();
-        Ok(Datasets(Peer { handle, view: view.ok_or(Fault::new("the peer has stopped"))? }))
+        Ok(Datasets(Peer { handle, budget, view: view.ok_or(Fault::new("the peer has stopped"))? }))
     }
 
+    /// Certificates that are installed later are found then.
     fn requests(&self) -> Result<Requests, Fault> {
-        Requests::new(self.hosts.clone(), self.allows_private)
+        let Shared { hosts, budget, requests, allows_private, .. } = &*self.0;
+        if let Some(known) = requests.get() {
+            return Ok(known.clone());
+        }
+        let new = Requests::new(hosts.clone(), budget.clone(), *allows_private)?;
+        Ok(if new.speaks_https() { requests.get_or_init(|| new).clone() } else { new })
     }
 
-    async fn run(&self, slice: &Slice, open: &Open) -> Result<Sliced, Fault> {
-        let origin = Walk(Any::of(&slice.source, self.requests()?)?, open);
-        Ok(slice.run(&self.datasets().await?, &origin, Cuts::STANDARD).await)
+    fn runtime(&self) -> Result<&Runtime, Fault> {
+        let start = || {
+            let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS);
+            let mut builder = Builder::new_multi_thread();
+            let runtime =
+                builder.worker_threads(threads).thread_name("origins").enable_all().build();
+            let (runtime, origins) =
+                (runtime.map_err(|it| Fault::new(it.to_string()))?, self.clone());
+            runtime.spawn(async move {
+                loop {
+                    tokio::time::sleep(ABANDONED / 10).await;
+                    origins.0.passes.tidy();
+                    origins.0.fetches.tidy();
+                }
+            });
+            Ok(runtime)
+        };
+        self.0.runtime.get_or_init(start).as_ref().map_err(Fault::clone)
     }
 }
 
@@ -128,10 +154,22 @@ impl Any {
 }
 
 impl Server for Any {
-    async fn folder(&self, path: &[u8]) -> Result<Vec<Listed>, Fault> {
+    fn lists_all(&self) -> bool {
         match self {
-            Any::Folders(it) => it.folder(path).await,
-            Any::Bucket(it) => it.folder(path).await,
+            Any::Folders(it) => it.lists_all(),
+            Any::Bucket(it) => it.lists_all(),
+        }
+    }
+
+    async fn folder(
+        &self,
+        path: &[u8],
+        at: Option<Url>,
+        account: &Account,
+    ) -> Result<Folder, Fault> {
+        match self {
+            Any::Folders(it) => it.folder(path, at, account).await,
+            Any::Bucket(it) => it.folder(path, at, account).await,
         }
     }
 
@@ -139,48 +177,36 @@ impl Server for Any {
         &self,
         method: reqwest::Method,
         path: &[u8],
-    ) -> Result<Option<(Validator, Answer)>, Fault> {
+        at: Option<Url>,
+    ) -> Result<Option<Reading>, Fault> {
         match self {
-            Any::Folders(it) => it.file(method, path).await,
-            Any::Bucket(it) => it.file(method, path).await,
+            Any::Folders(it) => it.file(method, path, at).await,
+            Any::Bucket(it) => it.file(method, path, at).await,
         }
-    }
-}
-
-/// A deposed owner's slice only stores chunks that nothing will name, so it needs no fence.
-impl Resource for Origins {
-    fn apply(&self, effect: &OutsideEffect) -> Result<Bytes, String> {
-        let slice: Slice = serde_json::from_slice(&effect.payload).map_err(|it| it.to_string())?;
-        let passes = || self.passes.lock().expect("nothing panics with it");
-        let (role, generation) = (&effect.fence.role, effect.fence.generation);
-        passes().retain(|_, it| it.left.elapsed() < ABANDONED);
-        let pass =
-            passes().remove(role).filter(|it| it.generation == generation && !slice.begins_pass());
-        let open = pass.map(|it| it.open).unwrap_or_default();
-        // On this thread, so that TLS and hashing don't hold up the peer's loop.
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let sliced = runtime.map_err(|it| it.to_string())?.block_on(self.run(&slice, &open));
-        let sliced = sliced.unwrap_or_else(|fault| slice.failed(fault));
-        if sliced.goes_on() {
-            passes().insert(role.clone(), Pass { generation, open, left: Instant::now() });
-        }
-        Ok(serde_json::to_vec(&sliced).expect("it is plain data").into())
     }
 }
 
 #[derive(Clone)]
 struct Peer {
     handle: PeerHandle,
+    budget: Arc<Budget>,
     view: Arc<View>,
 }
 
 impl Fabric for Peer {
-    fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
+    async fn execute(&self, operation: Operation) -> Outcome {
+        let _counted = match &operation {
+            Operation::Put { bytes, .. } | Operation::PutPinned { bytes, .. } => {
+                Some(self.budget.storing(bytes.len()))
+            }
+            _ => None,
+        };
         // A pass reads each page once, which would push readers' chunks out of every cache on its way.
-        self.handle.execute(match operation {
+        let operation = match operation {
             Operation::Get(hash) => Operation::GetHeld(hash),
             other => other,
-        })
+        };
+        self.handle.execute(operation).await
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send {

@@ -1,17 +1,16 @@
 //! Asks an origin politely: over a few connections, and not while it wants to be left alone.
 
 use crate::addresses::{self, PublicNames};
-use futures_util::{TryStreamExt, stream};
+use crate::answer::{Answer, ending};
+use crate::budget::Budget;
 use percent_encoding::percent_decode_str;
-use reqwest::header::{
-    CONTENT_ENCODING, CONTENT_LENGTH, DATE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER,
-};
-use reqwest::{Client, Method, Response, StatusCode, redirect::Policy};
-use selvedge_mirror::{Body, Fault, Validator};
+use reqwest::header::{ACCEPT_ENCODING, HeaderMap, LOCATION};
+use reqwest::{Client, Method, StatusCode, redirect::Policy};
+use selvedge_mirror::Fault;
 use std::collections::HashMap;
 use std::error::Error;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use url::Url;
 
@@ -20,9 +19,10 @@ const REQUESTS: usize = 8;
 const REDIRECTS: usize = 8;
 const SILENCE: Duration = Duration::from_secs(30);
 const LONGEST_QUIET: Duration = Duration::from_secs(24 * 3600);
-/// A listing is read whole.
-const LISTING_BYTES: usize = 64 << 20;
-pub const LEADS_TO_FOLDER: &str = "it is listed as a file, and leads to a folder";
+/// Apache closes an idle connection after 5 s.
+const IDLE: Duration = Duration::from_secs(4);
+/// Beyond so many hosts, those that are not in use are forgotten.
+const HOSTS: usize = 1024;
 
 /// What a peer knows of the hosts that its mirrors name.
 #[derive(Default)]
@@ -41,12 +41,15 @@ impl Hosts {
             let [turns, bodies] = [REQUESTS, REQUESTS - 1].map(|it| Semaphore::new(it).into());
             Host { turns, bodies, quiet_until: Instant::now().into() }.into()
         };
-        self.0
-            .lock()
-            .expect("nothing panics with it")
-            .entry(url.origin())
-            .or_insert_with(new)
-            .clone()
+        let mut all = self.0.lock().expect("nothing panics with it");
+        if all.len() > HOSTS {
+            all.retain(|_, it| {
+                let is_idle =
+                    Arc::strong_count(it) == 1 && it.turns.available_permits() == REQUESTS;
+                !is_idle || it.quiet_ms(Duration::ZERO) > 0
+            });
+        }
+        all.entry(url.origin()).or_insert_with(new).clone()
     }
 }
 
@@ -65,151 +68,154 @@ pub struct Requests {
     client: Client,
     hosts: Arc<Hosts>,
     allows_private: bool,
+    /// Why no server's certificate can be checked.
+    untrusting: Option<Arc<str>>,
+    /// The bodies that one mirror may have under way.
+    share: Option<Arc<Semaphore>>,
+    pub budget: Arc<Budget>,
 }
 
-/// A success, whose body has yet to be read.
-pub struct Answer {
-    response: Response,
-    _turns: (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit),
-}
+/// What a request holds until its answer has been read.
+pub type Turns = Vec<OwnedSemaphorePermit>;
 
 /// Names `url` without its query, which may have a signature.
 pub fn fault(url: &Url, why: impl std::fmt::Display) -> Fault {
     Fault::new(format!("{}: {why}", &url[..url::Position::AfterPath]))
 }
 
-/// Whether redirects have led to a folder of the same name, and not to a page for logging in.
-fn has_added_slash(asked: &Url, led: &Url) -> bool {
-    let leaf =
-        |path: &str| path.rsplit('/').next().map(|it| Vec::from_iter(percent_decode_str(it)));
-    !asked.path().ends_with('/')
-        && led.path().strip_suffix('/').and_then(leaf) == leaf(asked.path())
+/// The last name of an address, without a folder's `/`.
+pub fn leaf(url: &Url) -> Vec<u8> {
+    let path = url.path().strip_suffix('/').unwrap_or(url.path());
+    percent_decode_str(path.rsplit('/').next().unwrap_or_default()).collect()
 }
 
-fn root_cause(error: reqwest::Error) -> String {
+/// Refuses an answer for a file if its redirects have led to something else, such as a notice of an
+/// outage or a page for logging in. A store may well have the file under another name.
+fn check_redirected(asked: &Url, answer: &Answer) -> Result<(), Fault> {
+    let (led, is_found) = (answer.url(), answer.response.status() == StatusCode::OK);
+    let (name, other) = (leaf(asked), leaf(led));
+    if asked.path().ends_with('/') || asked.path() == led.path() {
+        return Ok(());
+    } else if name == other && led.path().ends_with('/') {
+        let cause = "it is listed as a file, and leads to a folder";
+        return Err(Fault { is_folder: true, ..fault(asked, cause) });
+    }
+    let is_notice =
+        ending(led) != ending(asked) && matches!(ending(led).as_deref(), Some("txt" | "json"));
+    let is_renamed = name != other && name.strip_suffix(b".html") != Some(&other);
+    if is_found && is_renamed && (answer.is_html() || is_notice || led.path().ends_with('/')) {
+        return Err(fault(asked, format_args!("it redirects to the page {:.300}", led.path())));
+    }
+    Ok(())
+}
+
+pub fn root_cause(error: reqwest::Error) -> String {
     let error = error.without_url();
     let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
     causes.last().map(ToString::to_string).unwrap_or_default()
 }
 
 impl Requests {
-    pub fn new(hosts: Arc<Hosts>, allows_private: bool) -> Result<Requests, Fault> {
-        let redirects = Policy::custom(move |attempt| {
-            let is_downgrade =
-                attempt.url().scheme() == "http" && attempt.previous()[0].scheme() == "https";
-            match addresses::check(attempt.url()) {
-                Err(cause) if !allows_private => attempt.error(cause),
-                _ if is_downgrade => attempt.error("it redirects from HTTPS to plain HTTP"),
-                _ if attempt.previous().len() > REDIRECTS => {
-                    attempt.error("it redirects in a circle")
-                }
-                _ => attempt.follow(),
-            }
-        });
-        // A proxy would look names up itself.
-        let builder = Client::builder().no_proxy().redirect(redirects).referer(false);
-        let builder = builder.connect_timeout(SILENCE).read_timeout(SILENCE);
-        let builder = builder.user_agent(concat!("selvedge/", env!("CARGO_PKG_VERSION")));
-        let builder = if allows_private { builder } else { builder.dns_resolver(PublicNames) };
-        let client = builder.build().map_err(|it| Fault::new(root_cause(it)))?;
-        Ok(Requests { client, hosts, allows_private })
+    pub fn new(
+        hosts: Arc<Hosts>,
+        budget: Arc<Budget>,
+        allows_private: bool,
+    ) -> Result<Requests, Fault> {
+        let builder = || {
+            // A proxy would look names up itself.
+            let builder = Client::builder().no_proxy().redirect(Policy::none());
+            let builder =
+                builder.connect_timeout(SILENCE).read_timeout(SILENCE).pool_idle_timeout(IDLE);
+            let builder = builder.user_agent(concat!("selvedge/", env!("CARGO_PKG_VERSION")));
+            if allows_private { builder } else { builder.dns_resolver(PublicNames) }
+        };
+        let (client, untrusting) = match builder().build() {
+            Ok(client) => (Ok(client), None),
+            Err(error) => (builder().tls_certs_only([]).build(), Some(root_cause(error).into())),
+        };
+        let client = client.map_err(|it| Fault::new(root_cause(it)))?;
+        Ok(Requests { client, hosts, allows_private, untrusting, share: None, budget })
+    }
+
+    /// Whether it has the system's certificates.
+    pub fn speaks_https(&self) -> bool {
+        self.untrusting.is_none()
+    }
+
+    /// These leave one of a host's bodies to other mirrors.
+    pub fn for_one_mirror(self) -> Requests {
+        Requests { share: Some(Semaphore::new(REQUESTS - 2).into()), ..self }
     }
 
     /// Gives `None` if the origin says that there is nothing at `url`.
     pub async fn send(&self, method: Method, url: &Url) -> Result<Option<Answer>, Fault> {
+        self.send_with(method, url, &HeaderMap::new()).await
+    }
+
+    /// The same, where `range` may ask for a part.
+    pub async fn send_with(
+        &self,
+        method: Method,
+        url: &Url,
+        range: &HeaderMap,
+    ) -> Result<Option<Answer>, Fault> {
+        let mut at = url.clone();
+        for _ in 0..=REDIRECTS {
+            let named =
+                |it: Fault| Fault { retry_after_ms: it.retry_after_ms, ..fault(url, it.cause) };
+            let (answer, host) = self.hop(method.clone(), &at, range).await.map_err(named)?;
+            let status = answer.response.status();
+            match status.as_u16() {
+                301..=303 | 307 | 308 if let Some(to) = answer.response.headers().get(LOCATION) => {
+                    let next = at.join(&crate::page::reference(to.as_bytes())).ok();
+                    let next = next.filter(|it| matches!(it.scheme(), "http" | "https"));
+                    let next = next.ok_or_else(|| fault(url, "it redirects to no web address"))?;
+                    if at.scheme() == "https" && next.scheme() == "http" {
+                        return Err(fault(url, "it redirects from HTTPS to plain HTTP"));
+                    }
+                    at = next;
+                    continue;
+                }
+                404 | 410 => return Ok(None),
+                200 => return check_redirected(url, &answer).map(|()| Some(answer)),
+                206 if !range.is_empty() => return Ok(Some(answer)),
+                // A server that lists no folders forbids them.
+                403 => check_redirected(url, &answer)?,
+                _ => {}
+            }
+            return Err(Fault {
+                retry_after_ms: host.quiet_ms(answer.pause()),
+                ..fault(url, status)
+            });
+        }
+        Err(fault(url, "it redirects in a circle"))
+    }
+
+    /// Makes one request, in its own host's turn.
+    async fn hop(
+        &self,
+        method: Method,
+        url: &Url,
+        headers: &HeaderMap,
+    ) -> Result<(Answer, Arc<Host>), Fault> {
         if !self.allows_private {
             addresses::check(url).map_err(Fault::new)?;
         }
-        let host = self.hosts.of(url);
-        let take = async |it: &Arc<Semaphore>| {
-            it.clone().acquire_owned().await.expect("it is never closed")
-        };
-        let body = if method == Method::GET { Some(take(&host.bodies).await) } else { None };
-        let turns = (body, take(&host.turns).await);
+        if let Some(cause) = self.untrusting.as_ref().filter(|_| url.scheme() == "https") {
+            return Err(Fault::new(format!("HTTPS takes the system's CA certificates: {cause}")));
+        }
+        let (host, mut turns) = (self.hosts.of(url), Turns::new());
+        let bodies = [self.share.as_ref(), Some(&host.bodies)]
+            .map(|it| it.filter(|_| method == Method::GET));
+        for it in bodies.into_iter().flatten().chain([&host.turns]) {
+            turns.push(it.clone().acquire_owned().await.expect("it is never closed"));
+        }
         if let retry_after_ms @ 1.. = host.quiet_ms(Duration::ZERO) {
-            return Err(Fault { retry_after_ms, ..fault(url, "the origin has asked for a pause") });
+            return Err(Fault { retry_after_ms, ..Fault::new("the origin has asked for a pause") });
         }
-        let request =
-            self.client.request(method, url.clone()).header("accept-encoding", "identity");
-        let response = request.send().await.map_err(|it| fault(url, root_cause(it)))?;
-        let answer = Answer { response, _turns: turns };
-        match answer.response.status() {
-            StatusCode::NOT_FOUND | StatusCode::GONE => Ok(None),
-            // A server that lists no folders forbids them.
-            StatusCode::OK | StatusCode::FORBIDDEN if has_added_slash(url, answer.url()) => {
-                Err(Fault { is_folder: true, ..fault(url, LEADS_TO_FOLDER) })
-            }
-            StatusCode::OK => Ok(Some(answer)),
-            status => {
-                Err(Fault { retry_after_ms: host.quiet_ms(answer.pause()), ..fault(url, status) })
-            }
-        }
+        let request = self.client.request(method, url.clone()).headers(headers.clone());
+        let response = request.header(ACCEPT_ENCODING, "identity").send().await;
+        let response = response.map_err(|it| Fault::new(root_cause(it)))?;
+        Ok((Answer { response, _turns: turns }, host))
     }
-}
-
-impl Answer {
-    pub fn header(&self, name: HeaderName) -> Option<&str> {
-        self.response.headers().get(name)?.to_str().ok()
-    }
-
-    fn time(&self, name: HeaderName) -> Option<SystemTime> {
-        httpdate::parse_http_date(self.header(name)?).ok()
-    }
-
-    fn pause(&self) -> Duration {
-        let seconds = self.header(RETRY_AFTER).and_then(|it| it.parse().ok());
-        let until = || {
-            self.time(RETRY_AFTER)?
-                .duration_since(self.time(DATE).unwrap_or_else(SystemTime::now))
-                .ok()
-        };
-        seconds.map(Duration::from_secs).or_else(until).unwrap_or_default()
-    }
-
-    /// Where its redirects have led.
-    pub fn url(&self) -> &Url {
-        self.response.url()
-    }
-
-    /// Many servers make their tags from a file's size and its time in seconds.
-    pub fn validator(&self) -> Validator {
-        let seconds =
-            |name| Some(self.time(name)?.duration_since(UNIX_EPOCH).ok()?.as_secs() as i64);
-        let modified = seconds(LAST_MODIFIED);
-        Validator {
-            modified,
-            tag: self.header(ETAG).map(tag_of),
-            bytes: self.header(CONTENT_LENGTH).and_then(|it| it.parse().ok()),
-            is_fresh: modified.zip(seconds(DATE)).is_some_and(|(it, now)| it.abs_diff(now) <= 1),
-        }
-    }
-
-    /// It ends with a fault if the body is cut short.
-    pub fn body(self) -> Body {
-        Box::pin(stream::try_unfold(self, async |mut answer| match answer.response.chunk().await {
-            Ok(bytes) => Ok(bytes.map(|it| (it, answer))),
-            Err(error) => Err(fault(answer.url(), root_cause(error))),
-        }))
-    }
-
-    /// The whole body of a listing.
-    pub async fn listing(self) -> Result<Vec<u8>, Fault> {
-        let (url, mut all) = (self.url().clone(), Vec::new());
-        if self.header(CONTENT_ENCODING).is_some_and(|it| it != "identity") {
-            return Err(fault(&url, "its listing is compressed, though that was not asked for"));
-        }
-        let mut body = self.body();
-        while let Some(bytes) = body.try_next().await? {
-            if all.len() + bytes.len() > LISTING_BYTES {
-                return Err(fault(&url, "its listing is over 64 MiB"));
-            }
-            all.extend_from_slice(&bytes);
-        }
-        Ok(all)
-    }
-}
-
-/// An entity tag, without what a proxy or a listing may add.
-pub fn tag_of(text: &str) -> String {
-    text.trim_start_matches("W/").trim_matches('"').into()
 }

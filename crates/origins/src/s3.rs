@@ -1,18 +1,22 @@
 //! An origin that is the keys under a prefix of a bucket.
 
-use crate::requests::{Answer, Requests, fault, tag_of};
-use crate::walk::Server;
-use reqwest::Method;
-use rusty_s3::actions::ListObjectsV2;
+use crate::budget::Account;
+use crate::keys::{Page, Row};
+use crate::requests::{Requests, fault};
+use crate::walk::{Detail, Folder, Reading, Server};
+use reqwest::{Method, StatusCode};
 use rusty_s3::{Credentials, S3Action, UrlStyle};
-use selvedge_mirror::{Fault, Listed, Source, Validator};
+use selvedge_mirror::{Fault, Keys, Source, Validator};
 use std::time::Duration;
+use url::Url;
 
 /// How long a signature is good for. A request may wait for its turn behind large files.
 const SIGNED_FOR: Duration = Duration::from_secs(24 * 3600);
 
-/// A folder is listed whole.
-const MOST_NAMES: usize = 1_000_000;
+/// About what a row of a page takes in memory, beside its text.
+const ROW_BYTES: usize = 192;
+
+const NO_BUCKET: &str = "there is no such bucket";
 
 pub struct Place {
     bucket: rusty_s3::Bucket,
@@ -45,7 +49,11 @@ impl Place {
         } else {
             format!("{prefix}/")
         };
-        let keys = source.keys.as_ref().map(|it| Credentials::new(&it.id, &it.secret));
+        let keys =
+            source.keys.as_ref().map(|Keys { id, secret, session_token }| match session_token {
+                Some(token) => Credentials::new_with_token(id, secret, token),
+                None => Credentials::new(id, secret),
+            });
         Ok(Place { bucket: bucket.map_err(|it| it.to_string())?, prefix, keys })
     }
 
@@ -59,58 +67,94 @@ pub struct Bucket {
     pub place: Place,
 }
 
+impl Bucket {
+    /// The address of a page of the keys under `above`. `query` says which.
+    fn list(&self, above: &str, query: Option<(&'static str, String)>) -> Url {
+        let mut list = self.place.bucket.list_objects_v2(self.place.keys.as_ref());
+        list.with_prefix(above);
+        list.with_delimiter("/");
+        query.into_iter().for_each(|(name, value)| list.query_mut().insert(name, value));
+        list.sign(SIGNED_FOR)
+    }
+
+    /// Gives that page and its rows, unless there is no such bucket.
+    async fn page(&self, url: &Url, account: &Account) -> Result<Option<(Page, Vec<Row>)>, Fault> {
+        let Some(answer) = self.requests.send(Method::GET, url).await? else { return Ok(None) };
+        let (mut charge, mut rows) = (account.open(), Vec::new());
+        let xml = answer.listing(&mut charge).await?;
+        let page = Page::read(&xml, |row| {
+            rows.push(row);
+            charge.add(ROW_BYTES).map_err(|it| it.cause)
+        });
+        let page =
+            page.map_err(|why| fault(url, format_args!("its listing can't be read: {why}")))?;
+        Ok(Some((page, rows)))
+    }
+
+    /// Says why the key of `path` may not be called absent, though the server has none.
+    async fn check_absent(&self, path: &[u8]) -> Result<(), Fault> {
+        let above = format!("{}/", self.place.key(path));
+        let url = self.list(&above, Some(("max-keys", "1".into())));
+        match self.page(&url, &Account::new(&self.requests.budget)).await {
+            Ok(None) => Err(fault(&url, NO_BUCKET)),
+            Ok(Some((_, rows))) if !rows.is_empty() => Err(Fault {
+                is_folder: true,
+                ..fault(&url, format_args!("{above:.300?} is a folder"))
+            }),
+            // Keys may allow reading and no listing.
+            Err(fault) if !fault.cause.ends_with(&StatusCode::FORBIDDEN.to_string()) => Err(fault),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Server for Bucket {
-    async fn folder(&self, folder: &[u8]) -> Result<Vec<Listed>, Fault> {
-        let (Place { bucket, prefix, keys }, above) = (&self.place, self.place.key(folder));
-        let (mut all, mut token) = (Vec::new(), None::<String>);
+    fn lists_all(&self) -> bool {
+        true
+    }
+
+    async fn folder(
+        &self,
+        path: &[u8],
+        _: Option<Url>,
+        account: &Account,
+    ) -> Result<Folder, Fault> {
+        let (above, mut folder, mut from) = (self.place.key(path), Folder::new(account), None);
         loop {
-            let mut list = bucket.list_objects_v2(keys.as_ref());
-            list.with_prefix(&above);
-            list.with_delimiter("/");
-            token.iter().for_each(|it| list.with_continuation_token(it.clone()));
-            let url = list.sign(SIGNED_FOR);
-            let answer = self.requests.send(Method::GET, &url).await?;
-            let text =
-                answer.ok_or_else(|| fault(&url, "there is no such bucket"))?.listing().await?;
-            let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&text));
-            let page =
-                page.map_err(|why| fault(&url, format_args!("its listing can't be read: {why}")))?;
-            // A key that ends with a `/` only marks its folder.
-            let files = page.contents.into_iter().filter(|it| it.key != above).map(|it| {
-                let (modified, tag) =
-                    (it.last_modified.map(|it| it.as_second()), it.etag.as_deref().map(tag_of));
-                (
-                    it.key,
-                    tag.is_some().then_some(Validator {
-                        modified,
-                        tag,
-                        bytes: it.size,
-                        is_fresh: false,
-                    }),
-                )
-            });
-            for (key, validator) in
-                files.chain(page.common_prefixes.into_iter().map(|it| (it.prefix, None)))
-            {
-                let name = key.strip_prefix(&above).map(|it| it.strip_suffix('/').unwrap_or(it));
-                if name.is_none_or(|it| matches!(it, "" | "." | "..") || it.contains('/')) {
-                    return Err(fault(
-                        &url,
-                        format_args!("no folder can have the key {key:.300?}"),
-                    ));
+            let url = self.list(&above, from.clone());
+            let named = |it: Fault| fault(&url, format_args!("{above:.300?}: {}", it.cause));
+            let (page, rows) =
+                self.page(&url, account).await?.ok_or_else(|| fault(&url, NO_BUCKET))?;
+            for (key, validator) in rows {
+                let key = page.unescaped(key);
+                let is_name = |it: &&str| {
+                    let name = it.strip_suffix('/').unwrap_or(it);
+                    !matches!(name, "" | "." | "..") && !name.contains('/')
+                };
+                match key.strip_prefix(&above).filter(is_name) {
+                    Some(name) => {
+                        folder.add(name.into(), validator.map(Detail::Validator)).map_err(named)?
+                    }
+                    // A key that ends with a `/` only marks its folder.
+                    None if key == above => {}
+                    None => {
+                        return Err(fault(
+                            &url,
+                            format_args!("no folder can have the key {key:.300?}"),
+                        ));
+                    }
                 }
-                all.push(Listed { path: key[prefix.len()..].into(), validator });
             }
-            match page.next_continuation_token {
-                None => return Ok(all),
-                next if next == token || all.len() > MOST_NAMES => {
-                    return Err(fault(
-                        &url,
-                        format_args!("{above:.300?} has over {MOST_NAMES} names straight in it"),
-                    ));
+            let marker = page.marker.clone().map(|it| ("marker", page.unescaped(it)));
+            let next = page.token.map(|it| ("continuation-token", it)).or(marker);
+            match (page.is_truncated, next) {
+                (Some(false), _) | (None, None) => return Ok(folder),
+                (_, Some(next)) if from.as_ref() != Some(&next) => from = Some(next),
+                _ => {
+                    return Err(fault(&url, "its listing is truncated, and names no further page"));
                 }
-                next => token = next,
             }
+            folder.add_page(0).map_err(named)?;
         }
     }
 
@@ -118,7 +162,8 @@ impl Server for Bucket {
         &self,
         method: Method,
         path: &[u8],
-    ) -> Result<Option<(Validator, Answer)>, Fault> {
+        _: Option<Url>,
+    ) -> Result<Option<Reading>, Fault> {
         let (Place { bucket, keys, .. }, key) = (&self.place, self.place.key(path));
         let url = match method {
             Method::HEAD => bucket.head_object(keys.as_ref(), &key).sign(SIGNED_FOR),
@@ -126,6 +171,10 @@ impl Server for Bucket {
         };
         // S3 makes an object's tag from its bytes, so even a fresh one is to be trusted.
         let trusted = |it: Validator| Validator { is_fresh: it.is_fresh && it.tag.is_none(), ..it };
-        Ok(self.requests.send(method, &url).await?.map(|it| (trusted(it.validator()), it)))
+        match self.requests.send(method.clone(), &url).await? {
+            Some(it) => Ok(Some((trusted(it.validator()), it.body(&self.requests, url)?))),
+            None if method == Method::HEAD => Ok(None),
+            None => self.check_absent(path).await.map(|()| None),
+        }
     }
 }

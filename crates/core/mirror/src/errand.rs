@@ -1,29 +1,19 @@
 //! What a mirror that fetches on a miss has its owner do.
-//!
-//! **A file's bytes count only once the origin, asked after they were read, still gives the validator
-//! that it gave before.**
 
-use crate::slice::{CHUNKS, Chunks, entry_at};
+use crate::fetch::{Fetch, Got, Rigour, Stop, Taker, store};
+use crate::slice::{CHUNKS, Chunks, entry_at, shown};
 use crate::{Fault, Origin, Source, Validator};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
-use core::pin::pin;
-use core::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use futures_util::future::{select, try_join_all};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use percent_encoding::percent_decode_str;
-use selvedge_dataset::{Chunk, Cuts, Datasets, Entry, Error, Fabric, FileBuilder, Kind, Modified};
-use selvedge_dataset::{Node, Sink, Store, TreeBuilder};
+use selvedge_dataset::{Cuts, Datasets, Entry, Error, Fabric, Kind, Modified, Node, TreeBuilder};
 use selvedge_role::{Foreign, stored};
-use selvedge_types::file::overlap;
-use selvedge_types::{Bytes, Duration, Hash, PinId};
+use selvedge_types::{Hash, PinId};
 
 /// The most pieces in one report of a file, and in all. Readers get later ones once it is whole.
 const REPORTED: usize = 256;
 const STREAMED: usize = 1 << 16;
-
-/// The time between two looks at a file that is being read doubles from the first up to the second.
-const FIRST_LOOK: Duration = Duration::from_millis(250);
-const LAST_LOOK: Duration = Duration::from_secs(16);
 
 /// What the resource [`FETCHES`](crate::FETCHES) is given.
 #[stored(closed, crate = selvedge_role)]
@@ -129,126 +119,105 @@ impl Report {
     }
 }
 
-/// Chunks to store, each with its name if it is a piece.
-#[derive(Default)]
-struct Cut(Vec<(Bytes, Option<Hash>)>);
-
-impl Sink for Cut {
-    fn chunk(&mut self, chunk: Chunk) -> Result<(), Error> {
-        self.0.push((Bytes::copy_from_slice(chunk.bytes), chunk.offset.map(|_| chunk.hash)));
-        Ok(())
-    }
-}
-
 /// Makes a change to a fetch's report.
 pub trait Note: Sync {
     /// Calls `change` once.
     fn note(&self, change: impl FnOnce(&mut Report));
 }
 
+/// Takes a file for the readers that have missed it.
+struct Missed<'a, N> {
+    terms: &'a Terms,
+    path: &'a [u8],
+    had: Option<Edition>,
+    /// What a look has said just before.
+    seen: Option<Validator>,
+    cuts: Cuts,
+    report: &'a N,
+}
+
+impl<N: Note> Taker for Missed<'_, N> {
+    fn has(&self, validator: &Validator) -> bool {
+        let time = validator.time(&self.terms.source);
+        self.had
+            .is_some_and(|it| Edition::at(time, validator.bytes.unwrap_or(it.bytes)) == Some(it))
+    }
+
+    fn admit(&self, bytes: u64, _: bool) -> Result<(), Stop> {
+        let cause = || format!("{} is larger than the mirror's --max-size", shown(self.path));
+        if bytes <= self.terms.max_bytes { Ok(()) } else { Err(Stop::Excess(Fault::new(cause()))) }
+    }
+
+    /// Readers would be cut off from a file whose validator differs with each answer.
+    fn streams(&self, validator: &Validator) -> bool {
+        let source = &self.terms.source;
+        let is_steady =
+            self.seen.as_ref().is_none_or(|it| it.is_fresh || it.agrees(source, validator));
+        let large =
+            validator.bytes.filter(|&it| is_steady && it > self.cuts.largest_piece() as u64);
+        let coming = large.and_then(|it| Edition::at(validator.time(source), it));
+        self.report.note(|it| it.coming = coming);
+        coming.is_some()
+    }
+
+    fn on_confirmed(&self, bytes: u64) {
+        self.report.note(|it| it.confirmed = bytes);
+    }
+
+    fn on_stored(&self, hash: Hash, bytes: u64, is_piece: bool) -> Result<(), Stop> {
+        self.report.note(|it| {
+            let is_wanted = is_piece && it.coming.is_some() && it.pieces.len() < STREAMED;
+            it.pieces.extend(is_wanted.then_some((hash, bytes)));
+            it.stored_bytes += bytes;
+        });
+        Ok(())
+    }
+}
+
 impl Order {
     /// Does it, and keeps `report` up to date.
     pub async fn run<S: Fabric>(
         &self,
-        Terms { source, max_bytes }: &Terms,
+        terms: &Terms,
         datasets: &Datasets<S>,
         origin: &impl Origin,
         cuts: Cuts,
         report: &impl Note,
     ) {
-        let path = &Vec::from_iter(percent_decode_str(&self.path));
-        let fault = |why: &str| Fault::new(format!("{} {why}", crate::slice::shown(path)));
-        let fits = |bytes: Option<u64>| match bytes.is_none_or(|it| it <= *max_bytes) {
-            true => Ok(()),
-            false => Err(fault("is larger than the mirror's --max-size")),
-        };
-        let changed = || fault("changed at the origin while it was read");
+        let (path, source) = (&Vec::from_iter(percent_decode_str(&self.path)), &terms.source);
         let fetch = async {
-            let Some(seen) = origin.look(path).await? else { return Ok(Ending::Absent) };
-            if let Some(had) = self.had
-                && Edition::at(seen.time(source), seen.bytes.unwrap_or(had.bytes)) == self.had
-            {
-                return Ok(Ending::Same);
+            let seen = origin.look(path).await.ok().flatten();
+            let missed = Missed { terms, path, had: self.had, seen, cuts, report };
+            if let Some(seen) = &missed.seen {
+                if missed.has(seen) {
+                    return Ok(Ending::Same);
+                }
+                missed.admit(seen.bytes.unwrap_or(0), true)?;
+                if seen.is_fresh {
+                    datasets.0.sleep(crate::job::SETTLING).await;
+                }
             }
-            fits(seen.bytes)?;
-            if seen.is_fresh {
-                datasets.0.sleep(crate::job::SETTLING).await;
-            }
-            let Some((validator, body)) = origin.read(path).await? else {
-                return Ok(Ending::Absent);
-            };
-            if validator.is_fresh {
-                return Err(changed());
-            }
-            fits(validator.bytes)?;
-            let (modified, read) = (validator.time(source), &AtomicU64::new(0));
-            let is_same = |it: Option<Validator>, bytes: Option<u64>| {
-                it.is_some_and(|it| {
-                    it.time(source) == modified && it.bytes.zip(bytes).is_none_or(|(a, b)| a == b)
-                })
-            };
-            let large = validator.bytes.filter(|&it| it > cuts.largest_piece() as u64);
-            let coming = large.and_then(|it| Edition::at(modified, it));
-            report.note(|it| it.coming = coming);
-            let store = |(bytes, piece): (Bytes, Option<Hash>)| async move {
-                let size = bytes.len() as u64;
-                datasets.0.put(self.pin, bytes).await?;
-                Ok::<_, Fault>((piece, size))
-            };
-            let stored = |(piece, size): (Option<Hash>, u64)| {
-                report.note(|it| {
-                    let is_wanted = coming.is_some() && it.pieces.len() < STREAMED;
-                    it.pieces.extend(piece.filter(|_| is_wanted).map(|hash| (hash, size)));
-                    it.stored_bytes += size;
-                });
-            };
-            let mut file = FileBuilder::new(cuts, b"");
-            {
-                let chunks = body.map(|bytes| {
-                    let (bytes, mut cut) = (bytes?, Cut::default());
-                    fits(Some(read.fetch_add(bytes.len() as u64, Relaxed) + bytes.len() as u64))?;
-                    file.write(&bytes, &mut cut)?;
-                    Ok::<_, Fault>(stream::iter(cut.0).map(|it| Ok::<_, Fault>(store(it))))
-                });
-                let reading = overlap(chunks.try_flatten().boxed(), CHUNKS / 4).map_ok(stored);
-                // A reader of a range need not wait for the end of the file.
-                let confirming = async {
-                    let mut pause = FIRST_LOOK;
-                    loop {
-                        datasets.0.sleep(pause).await;
-                        pause = LAST_LOOK.min(2 * pause);
-                        let so_far = read.load(Relaxed);
-                        match origin.look(path).await {
-                            Ok(now) if !is_same(now.clone(), validator.bytes) => {
-                                return Err(changed());
-                            }
-                            Ok(_) => report.note(|it| it.confirmed = so_far),
-                            Err(_) => {}
-                        }
-                    }
-                };
-                select(pin!(reading.try_collect::<()>()), pin!(confirming))
-                    .await
-                    .factor_first()
-                    .0?;
-            }
-            let mut cut = Cut::default();
-            let kind = file.finish(false, &mut cut)?;
-            try_join_all(cut.0.into_iter().map(store)).await?.into_iter().for_each(stored);
-            let bytes = kind.totals().bytes;
-            let is_whole = validator.bytes.is_none_or(|it| it == bytes);
-            if !is_whole || !is_same(origin.look(path).await?, Some(bytes)) {
-                return Err(changed());
-            }
-            if let Kind::File(file) = &kind
-                && datasets.0.is_banned(file.ban()).await?
-            {
-                return Ok(Ending::Banned);
-            }
-            Ok(Ending::Fetched(Foreign(entry_at(path, modified, kind).1)))
+            let (pin, window, rigour) = (self.pin, CHUNKS / 4, Rigour::Alone);
+            let had = self.had.map(|it| it.mark);
+            let fetch = Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had };
+            Ok(match fetch.run(&missed).await? {
+                Got::Same => Ending::Same,
+                Got::Absent => Ending::Absent,
+                Got::Banned => Ending::Banned,
+                Got::File(validator, file, rest) => {
+                    let stored = |hash, bytes, is_piece| missed.on_stored(hash, bytes, is_piece);
+                    store(datasets, pin, stream::iter(rest).map(Ok).boxed(), window, &stored)
+                        .await?;
+                    let (_, entry) = entry_at(path, validator.time(source), Kind::File(file));
+                    Ending::Fetched(Foreign(entry))
+                }
+            })
         };
-        let failed = |it: Fault| if it.is_folder { Ending::Folder } else { Ending::Failed(it) };
-        let ending = fetch.await.unwrap_or_else(failed);
+        let ending = fetch.await.unwrap_or_else(|stop| match stop {
+            Stop::Origin(fault) if fault.is_folder => Ending::Folder,
+            Stop::Origin(fault) | Stop::Excess(fault) => Ending::Failed(fault),
+            Stop::Fabric(error) => Ending::Failed(error.into()),
+        });
         report.note(|it| it.ending = Some(ending));
     }
 }
@@ -293,23 +262,33 @@ impl Changes {
         let puts = tree.finish(&mut pages)?;
         let stored = pages.store(datasets, self.pin).await?;
         let (root, laid) = datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
-        let above =
-            delete.iter().map(|it| &it[..it.iter().rposition(|&it| it == b'/').unwrap_or(0)]);
-        let above = Vec::from_iter(BTreeSet::from_iter(above));
-        let is_empty = |it: &Kind| matches!(it, Kind::Folder(it) if it.totals.files == 0);
-        let empty = above.into_iter().map(|it| first_on(datasets, Some(root), it, is_empty));
-        let empty = try_join_all(empty).await?;
-        let empty = Vec::from_iter(empty.into_iter().flatten());
-        if empty.is_empty() {
-            return Ok((root, stored + laid));
-        }
-        let mut pages = Chunks::default();
-        let nothing = TreeBuilder::new(cuts).finish(&mut pages)?;
-        pages.store(datasets, self.pin).await?;
-        let (root, pruned) =
-            datasets.overwrite(self.pin, cuts, Some(root), nothing, &empty).await?;
+        let (root, pruned) = prune(datasets, self.pin, cuts, root, &delete).await?;
         Ok((root, stored + laid + pruned))
     }
+}
+
+/// Takes out the folders that the paths `deleted` have left empty. It also gives the size of the new pages.
+pub(crate) async fn prune<S: Fabric>(
+    datasets: &Datasets<S>,
+    pin: PinId,
+    cuts: Cuts,
+    root: Node,
+    deleted: &[Vec<u8>],
+) -> Result<(Node, u64), Error> {
+    let above = deleted.iter().map(|it| &it[..it.iter().rposition(|&it| it == b'/').unwrap_or(0)]);
+    let (above, mut empty) = (Vec::from_iter(BTreeSet::from_iter(above)), BTreeSet::new());
+    let is_empty = |it: &Kind| matches!(it, Kind::Folder(it) if it.totals.files == 0);
+    for some in above.chunks(CHUNKS) {
+        let found = some.iter().map(|it| first_on(datasets, Some(root), it, is_empty));
+        empty.extend(try_join_all(found).await?.into_iter().flatten());
+    }
+    if empty.is_empty() {
+        return Ok((root, 0));
+    }
+    let mut pages = Chunks::default();
+    let nothing = TreeBuilder::new(cuts).finish(&mut pages)?;
+    pages.store(datasets, pin).await?;
+    datasets.overwrite(pin, cuts, Some(root), nothing, &Vec::from_iter(empty)).await
 }
 
 /// The path of the first entry on the way to `path` that is sought.

@@ -38,13 +38,16 @@ pub(crate) struct Job {
     /// The latest version's tree when it began.
     base: Option<Node>,
     root: Option<Node>,
-    /// The tree when the present pass began, and how far that has come.
+    /// The tree again, unless the present pass has changed any bytes. And how far that has come.
     before: Option<Node>,
     after: String,
     changed: Option<String>,
     has_fresh: bool,
     oldest: Option<i64>,
     pub progress: Progress,
+    /// How much of its stored bytes the slice that is under way has reported.
+    #[serde(default)]
+    reported: u64,
 }
 
 /// What follows a slice.
@@ -83,8 +86,19 @@ impl Job {
     /// With `is_afresh` it takes nothing over from the `base`.
     pub fn new(draft: Draft, base: Option<Node>, is_afresh: bool) -> Job {
         let root = base.filter(|_| !is_afresh);
-        let (after, changed, has_fresh, oldest, progress) = Default::default();
-        Job { draft, base, root, before: root, after, changed, has_fresh, oldest, progress }
+        let (after, changed, has_fresh, oldest, progress, reported) = Default::default();
+        Job {
+            draft,
+            base,
+            root,
+            before: root,
+            after,
+            changed,
+            has_fresh,
+            oldest,
+            progress,
+            reported,
+        }
     }
 
     /// Whether to give it up would waste what it has fetched.
@@ -92,7 +106,7 @@ impl Job {
         self.root.is_some() && self.root != self.base
     }
 
-    pub fn slice(&self, plan: &Plan) -> Slice {
+    pub fn slice(&self, plan: &Plan, epoch: u64, may_shrink: bool) -> Slice {
         let (source, after) = (plan.source.clone(), self.after.clone());
         Slice {
             source,
@@ -100,14 +114,25 @@ impl Job {
             root: self.root,
             after,
             is_only_pass: plan.allows_drift,
+            epoch,
+            quota: self.draft.quota,
+            may_shrink,
         }
+    }
+
+    /// Counts what the present slice has stored so far. Gives the wait until the next poll, unless it has ended.
+    pub fn count(&mut self, sliced: &Sliced) -> Option<Duration> {
+        // A new owner's count begins again.
+        self.progress.stored_bytes += sliced.stored_bytes.saturating_sub(self.reported);
+        self.reported = if sliced.pause_ms.is_some() { sliced.stored_bytes } else { 0 };
+        sliced.pause_ms.map(Duration::from_millis)
     }
 
     pub fn take(&mut self, plan: &Plan, sliced: Sliced, may_shrink: bool) -> Next {
         self.progress.compared += sliced.compared;
         self.progress.fetched += sliced.fetched;
-        self.progress.stored_bytes += sliced.stored_bytes;
-        self.changed = sliced.changed.filter(|_| sliced.root != self.root).or(self.changed.take());
+        self.before = sliced.root.filter(|_| self.before == self.root && sliced.changed.is_none());
+        self.changed = sliced.changed.or(self.changed.take());
         self.root = sliced.root;
         self.has_fresh |= sliced.has_fresh;
         self.oldest = self.oldest.into_iter().chain(sliced.oldest).min();

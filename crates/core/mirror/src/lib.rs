@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `origin` | What is asked of an origin, and how a tree remembers its validators |
+//! | `fetch` | Reading one file, and judging its body |
 //! | `slice` | A few seconds of comparing a tree with the origin, and of fetching what differs |
 //! | `job` | What follows a slice: another, a commit, or a refusal |
 //! | `role` | The role that keeps a mirror's schedule and progress, and commits |
@@ -18,6 +19,7 @@
 extern crate alloc;
 
 mod errand;
+mod fetch;
 mod index;
 mod job;
 mod origin;
@@ -32,10 +34,11 @@ pub use job::Progress;
 pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
 pub use reader::{Found, Reader, is_partial, reopen};
 pub use role::{Mirror, MirrorRef, Plan, Status};
-pub use slice::{Slice, Sliced};
+pub use slice::{Meter, Slice, Sliced};
 pub use stock::{Held, Standing, Stretch};
 
-/// The name of the resource that is given a [`Slice`], and answers with what [`Slice::run`] gives.
+/// The name of the resource that is given a [`Slice`] until it answers with what [`Slice::run`] gives.
+/// Till then it answers with [`Slice::under_way`]. Another slice, or `None`, ends that one.
 pub const RESOURCE: &str = "selvedge-origins";
 
 /// The name of the resource that is given an [`Errand`].

@@ -27,6 +27,9 @@ pub struct Source {
 pub struct Keys {
     pub id: String,
     pub secret: String,
+    /// That of temporary keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session_token: Option<String>,
 }
 
 impl core::fmt::Debug for Keys {
@@ -66,6 +69,8 @@ pub struct Validator {
     pub bytes: Option<u64>,
     /// Whether it was changed so lately that another change would leave all that as it is.
     pub is_fresh: bool,
+    /// Whether the body that comes with it would end in the same way if it were cut short.
+    pub may_be_cut: bool,
 }
 
 impl Validator {
@@ -83,6 +88,12 @@ impl Validator {
         let digest = Hash::of(parts.join("\n").as_bytes()).0;
         let mark = u64::from_le_bytes(*digest.first_chunk().expect("a hash has 32 bytes"));
         Modified { seconds: self.modified.unwrap_or(0), nanos: (mark % 999_999_999) as u32 + 1 }
+    }
+
+    /// Whether both may be of the same bytes.
+    pub(crate) fn agrees(&self, source: &Source, other: &Validator) -> bool {
+        let has_size = self.bytes.zip(other.bytes).is_none_or(|(a, b)| a == b);
+        has_size && self.time(source) == other.time(source)
     }
 
     /// Whether `entry` was fetched under it.
@@ -104,13 +115,16 @@ pub struct Listed {
 /// A file's bytes.
 pub type Body = BoxStream<'static, Result<Bytes, Fault>>;
 
-/// A tree of files outside the fabric. Only its own word that a file is absent may give `None`, or
-/// leave a file out of a listing. Whatever is cut short is a [`Fault`].
+/// A tree of files outside the fabric. Only its own word that a file is absent may give `None`.
+/// Whatever is known to be cut short is a [`Fault`].
 pub trait Origin: Sync {
+    /// Whether its listings are made to name every file, so that they alone prove one absent.
+    fn lists_all(&self) -> bool;
+
     /// The files whose paths sort after `after`, in the order of their bytes.
     fn list(&self, after: &[u8]) -> impl Stream<Item = Result<Listed, Fault>> + Send;
 
-    /// What it says of a file now.
+    /// What it says of a file now. This only saves work: it may fail, or find none, where a read does not.
     fn look(&self, path: &[u8]) -> impl Future<Output = Result<Option<Validator>, Fault>> + Send;
 
     /// The same, with its bytes.

@@ -153,6 +153,7 @@ impl Mirror {
         self.epoch += 1;
         cx.cancel_timer(RENEWAL);
         if let Some(Job { draft, progress, .. }) = self.job.take() {
+            cx.send_outside(RESOURCE, &None::<Slice>);
             cx.send(Catalog::of(&draft.name).abandon(draft.name, draft.id, progress.stored_bytes));
         }
     }
@@ -201,6 +202,10 @@ impl Mirror {
     /// Gives the commit that is due, if one is.
     fn on_sliced(&mut self, cx: &mut Context, sliced: Sliced) -> Option<Commit> {
         let (job, plan) = self.job.as_mut().zip(self.plan.as_ref())?;
+        if let Some(pause) = job.count(&sliced) {
+            self.go_on(cx, pause);
+            return None;
+        }
         let passes = job.progress.passes;
         let next = job.take(plan, sliced, self.may_shrink);
         let has_passed = job.progress.passes > passes;
@@ -265,7 +270,9 @@ impl Mirror {
         let step = match (&self.plan, &self.job) {
             _ if self.fetches_on_miss() => return Ok((Step::Nothing, 0)),
             (Some(_), None) if !self.is_stepping => Step::Begin,
-            (Some(plan), Some(job)) if !self.is_stepping => Step::Slice(job.slice(plan).into()),
+            (Some(plan), Some(job)) if !self.is_stepping => {
+                Step::Slice(job.slice(plan, self.epoch, self.may_shrink).into())
+            }
             _ => return Ok((Step::Nothing, 0)),
         };
         self.is_stepping = true;

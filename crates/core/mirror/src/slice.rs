@@ -1,23 +1,22 @@
 //! Compares a tree with its origin for a few seconds, and fetches what differs.
 //!
-//! **A file is deleted only once a listing has gone past its place, or the origin has called it absent.**
+//! **A file is deleted only once a listing has gone past its place, and its own address is gone too.**
+//! Either is enough if shrinking is allowed, and the listing if it is one that names every file.
 
+use crate::fetch::{Cut, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::job::Ruin;
-use crate::{Body, Fault, Listed, Origin, Source, Validator};
+use crate::{Fault, Listed, Origin, Source, Validator};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{boxed::Box, format, string::String, string::ToString, vec::Vec};
 use core::pin::{Pin, pin};
-use core::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use futures_util::stream::BoxStream;
+use core::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use percent_encoding::percent_decode_str;
-use selvedge_dataset::{
-    Chunk, Cuts, Datasets, Entry, Error, Fabric, FileBuilder, Kind, Modified, Node,
-};
+use selvedge_dataset::{Chunk, Cuts, Datasets, Entry, Error, Fabric, File, Kind, Modified, Node};
 use selvedge_dataset::{Sink, Store, TreeBuilder, Walk, escape};
 use selvedge_role::stored;
 use selvedge_types::file::overlap;
-use selvedge_types::{Bytes, Duration, PinId};
+use selvedge_types::{Bytes, Duration, Hash, PinId};
 
 /// A slice begins no file after this long, or once what it holds in memory has this size.
 const SPAN: Duration = Duration::from_secs(5);
@@ -25,13 +24,18 @@ const HELD_BYTES: usize = 8 << 20;
 /// About what a path takes in memory, beside its own bytes and those of a small file.
 const PATH_BYTES: usize = 256;
 
+/// A body that states no length is taken for endless beyond this, unless the dataset has a quota.
+const UNSTATED_BYTES: u64 = 16 << 30;
+/// How many chunks a slice remembers, so as to count none twice against a quota.
+const REMEMBERED: usize = 1 << 14;
+
 /// How many files are under way, and how many chunks.
 const FILES: usize = 16;
 pub(crate) const CHUNKS: usize = 128;
 
 /// A piece of a pass over an origin.
 #[stored(closed, crate = selvedge_role)]
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Slice {
     /// The origin.
     pub source: Source,
@@ -42,6 +46,63 @@ pub struct Slice {
     pub(crate) after: String,
     /// Whether no later pass will show that a file has changed while it was read.
     pub(crate) is_only_pass: bool,
+    /// Tells it from an equal one under an earlier order.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) epoch: u64,
+    /// The dataset's, or 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) quota: u64,
+    /// Whether one sign that a file is gone is enough.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) may_shrink: bool,
+}
+
+/// A step that an earlier release began must be written as that wrote it.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// What a slice shares with its runner while it runs.
+#[derive(Debug, Default)]
+pub struct Meter {
+    stored_bytes: AtomicU64,
+    /// The part of that in chunks that were not among the `recent`.
+    new_bytes: AtomicU64,
+    recent: Vec<AtomicU64>,
+    /// How many slices share the memory that is meant for eight.
+    rivals: AtomicUsize,
+}
+
+impl Meter {
+    /// One for `slice`.
+    pub fn of(slice: &Slice) -> Meter {
+        let recent = (0..if slice.quota > 0 { REMEMBERED } else { 0 }).map(|_| AtomicU64::new(0));
+        Meter { recent: recent.collect(), ..Meter::default() }
+    }
+
+    /// Tells it how many slices its peer runs.
+    pub fn share_among(&self, slices: usize) {
+        self.rivals.store(slices, Relaxed);
+    }
+
+    fn most_held(&self) -> usize {
+        HELD_BYTES * 8 / self.rivals.load(Relaxed).max(8)
+    }
+
+    /// Counts a chunk. All that one slice stores is meant for one tree, so more than `quota` can't fit.
+    fn count(&self, quota: u64, hash: Hash, bytes: u64) -> Result<(), Stop> {
+        self.stored_bytes.fetch_add(bytes, Relaxed);
+        let mark = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+        let slot = self.recent.get(mark as usize % REMEMBERED);
+        if slot.is_some_and(|it| it.swap(mark, Relaxed) != mark)
+            && self.new_bytes.fetch_add(bytes, Relaxed) + bytes > quota
+        {
+            let cause =
+                format!("the origin has more than the quota of {quota} bytes; raise the quota");
+            return Err(Stop::Excess(Fault::new(cause)));
+        }
+        Ok(())
+    }
 }
 
 /// What has come of a slice.
@@ -59,10 +120,13 @@ pub struct Sliced {
     pub(crate) stored_bytes: u64,
     /// The earliest time of a file that it has fetched.
     pub(crate) oldest: Option<i64>,
-    /// One of the paths that it has changed.
+    /// One of the paths whose bytes it has changed.
     pub(crate) changed: Option<String>,
     /// Whether a file was [fresh](Validator::is_fresh).
     pub(crate) has_fresh: bool,
+    /// Set if it has not ended, to the wait until it is to be asked for again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) pause_ms: Option<u64>,
 }
 
 impl Sliced {
@@ -74,7 +138,7 @@ impl Sliced {
 
 /// What a pass comes to, in the order of paths.
 enum Place {
-    /// The tree has this file, or this folder with a `/` after it, and the origin has not.
+    /// The tree has this file, or this folder with a `/` after it, and the listing has not.
     Gone(Vec<u8>),
     Listed(Listed, Option<Box<Entry>>),
 }
@@ -83,22 +147,10 @@ enum Place {
 enum Ending {
     Same,
     Deleted,
-    Fetched(Validator, Kind),
-    Failed(Fault),
-}
-
-enum Event {
-    /// The next place has this path.
-    Begun(Vec<u8>),
-    Chunk(Bytes),
-    Ended(Ending),
-    /// Why the listing goes no further, or else that it has come to its end.
-    Over(Option<Stop>),
-}
-
-enum Stop {
-    Origin(Fault),
-    Tree(Error),
+    /// It says whether the bytes are others than the tree had.
+    Fetched(Validator, File, bool),
+    /// The listing has come to its end.
+    Over,
 }
 
 #[derive(Default)]
@@ -148,6 +200,8 @@ struct Join<S, L> {
     listing: Pin<Box<L>>,
     listed: Option<Listed>,
     is_listed: bool,
+    /// Whether a folder that the listing lacks is gone with all its files.
+    is_trusted: bool,
     walk: Option<Walk<S>>,
     /// With its path, and a `/` after that for a folder.
     old: Option<(Vec<u8>, Entry)>,
@@ -159,16 +213,16 @@ struct Join<S, L> {
 impl<S: Fabric, L: Stream<Item = Result<Listed, Fault>>> Join<S, L> {
     async fn next(&mut self) -> Result<Option<Place>, Stop> {
         if self.listed.is_none() && !self.is_listed {
-            self.listed = self.listing.try_next().await.map_err(Stop::Origin)?;
+            self.listed = self.listing.try_next().await?;
             self.is_listed = self.listed.is_none();
-            self.listed.clone().map_or(Ok(()), |it| self.check(it.path)).map_err(Stop::Origin)?;
+            self.listed.clone().map_or(Ok(()), |it| self.check(it.path))?;
         }
         loop {
             if let (None, Some(walk)) = (&self.old, &mut self.walk) {
                 let keyed = |(path, it): (Vec<u8>, Entry)| {
                     (Entry::key_of(&path, matches!(it.kind, Kind::Folder(_))), it)
                 };
-                self.old = walk.next().await.map_err(Stop::Tree)?.map(keyed);
+                self.old = walk.next().await?.map(keyed);
             }
             let listed = self.listed.as_ref().map(|it| &it.path);
             let Some((key, entry)) = self.old.take_if(|it| listed.is_none_or(|path| it.0 <= *path))
@@ -179,7 +233,9 @@ impl<S: Fabric, L: Stream<Item = Result<Listed, Fault>>> Join<S, L> {
                 return Ok(self.listed.take().map(|it| Place::Listed(it, Some(entry.into()))));
             } else if !key.ends_with(b"/") {
                 return Ok(Some(Place::Gone(key)));
-            } else if listed.is_none_or(|it| !it.starts_with(&key)) {
+            } else if listed.is_none_or(|it| !it.starts_with(&key))
+                && (self.is_trusted || entry.kind.totals().files == 0)
+            {
                 // The next byte after `/` ends all that is in it.
                 let beyond = [&key[..key.len() - 1], b"0"].concat();
                 self.walk.iter_mut().for_each(|it| it.seek(&beyond));
@@ -206,12 +262,34 @@ impl<S: Fabric, L: Stream<Item = Result<Listed, Fault>>> Join<S, L> {
     }
 }
 
-/// How far one place has come.
-enum Stage<'a> {
-    Due(Place),
-    Reading(Vec<u8>, Validator, Body, Box<FileBuilder<'a>>),
-    Ended(Ending),
-    Told,
+/// Takes a file for a slice.
+struct Visit<'a> {
+    slice: &'a Slice,
+    meter: &'a Meter,
+    path: &'a [u8],
+    /// What the tree has there, unless that is taken down.
+    old: Option<&'a Entry>,
+}
+
+impl Taker for Visit<'_> {
+    fn has(&self, validator: &Validator) -> bool {
+        self.old.is_some_and(|it| validator.is_that_of(&self.slice.source, it))
+    }
+
+    fn admit(&self, bytes: u64, is_stated: bool) -> Result<(), Stop> {
+        let most = if self.slice.quota > 0 { self.slice.quota } else { UNSTATED_BYTES };
+        if is_stated || bytes <= most {
+            return Ok(());
+        }
+        Err(Stop::Excess(Fault::new(format!(
+            "{} states no length, and has not ended within {most} bytes; a larger quota allows more",
+            shown(self.path)
+        ))))
+    }
+
+    fn on_stored(&self, hash: Hash, bytes: u64, _: bool) -> Result<(), Stop> {
+        self.meter.count(self.slice.quota, hash, bytes)
+    }
 }
 
 impl Slice {
@@ -221,10 +299,24 @@ impl Slice {
         datasets: &Datasets<S>,
         origin: &impl Origin,
         cuts: Cuts,
+        meter: &Meter,
     ) -> Sliced {
-        self.try_run(datasets, origin, cuts)
-            .await
-            .unwrap_or_else(|error| Sliced { ruin: Ruin::of(&error), ..self.failed(error.into()) })
+        let mut sliced = match self.try_run(datasets, origin, cuts, meter).await {
+            Ok(sliced) => sliced,
+            Err(Stop::Origin(fault)) => self.failed(fault),
+            Err(Stop::Excess(fault)) => Sliced { ruin: Some(Ruin::Refused), ..self.failed(fault) },
+            Err(Stop::Fabric(error)) => {
+                Sliced { ruin: Ruin::of(&error), ..self.failed(error.into()) }
+            }
+        };
+        sliced.stored_bytes += meter.stored_bytes.load(Relaxed);
+        sliced
+    }
+
+    /// What is said of it while it runs. The role asks again after `pause`.
+    pub fn under_way(&self, meter: &Meter, pause: Duration) -> Sliced {
+        let stored_bytes = meter.stored_bytes.load(Relaxed);
+        Sliced { stored_bytes, pause_ms: Some(pause.as_millis() as u64), ..Sliced::default() }
     }
 
     /// Whether nothing that the origin has said before may be used.
@@ -247,7 +339,8 @@ impl Slice {
         datasets: &Datasets<S>,
         origin: &impl Origin,
         cuts: Cuts,
-    ) -> Result<Sliced, Error> {
+        meter: &Meter,
+    ) -> Result<Sliced, Stop> {
         let (after, is_full) =
             (Vec::from_iter(percent_decode_str(&self.after)), AtomicBool::new(false));
         let mut walk = self.root.map(|root| datasets.walk(root));
@@ -257,6 +350,7 @@ impl Slice {
             listing,
             listed: None,
             is_listed: false,
+            is_trusted: self.may_shrink || origin.lists_all(),
             walk,
             old: None,
             last,
@@ -272,128 +366,89 @@ impl Slice {
                 ended => ((number, Err(ended.err())), None),
             })
         });
-        let events = places.boxed().map(|(number, place)| match place {
-            Ok(place) => self.visit(datasets, origin, cuts, number, place),
-            Err(stop) => stream::iter([(number, Event::Over(stop))]).boxed(),
-        });
+        let visit = |(number, place): (usize, Result<Place, Option<Stop>>)| async move {
+            let place = match place {
+                Ok(place) => place,
+                Err(stop) => {
+                    return (number, None, stop.map_or(Ok((Ending::Over, Vec::new())), Err));
+                }
+            };
+            let (Place::Gone(path) | Place::Listed(Listed { path, .. }, _)) = &place;
+            (number, Some(path.clone()), self.visit(datasets, origin, cuts, meter, place).await)
+        };
         let mut tally = Tally::default();
-        let writes = events.flatten_unordered(FILES).boxed().filter_map(|(number, event)| {
-            let chunk = tally.take(number, event);
-            is_full.store(tally.held >= HELD_BYTES || tally.fault.is_some(), Relaxed);
-            core::future::ready(chunk.map(|it| Ok(datasets.0.put(self.pin, it))))
-        });
+        // A small file's chunks are stored while the next files are read.
+        let rests = places.boxed().map(visit).buffer_unordered(FILES).boxed().map(
+            |(number, path, ended)| {
+                let rest = tally.take(number, path, ended);
+                is_full.store(tally.held >= meter.most_held() || tally.fault.is_some(), Relaxed);
+                rest.map(|it| stream::iter(it).map(Ok))
+            },
+        );
         let clock = async {
             datasets.0.wait(SPAN).await?;
             is_late.store(true, Relaxed);
             core::future::pending().await
         };
-        let storing = overlap(writes, CHUNKS).try_collect::<()>();
+        let stored = |hash, bytes, _| meter.count(self.quota, hash, bytes);
+        let storing = store(datasets, self.pin, rests.try_flatten().boxed(), CHUNKS, &stored);
         futures_util::future::select(pin!(storing), pin!(clock)).await.factor_first().0?;
-        self.apply(datasets, cuts, tally).await
+        Ok(self.apply(datasets, cuts, tally).await?)
     }
 
-    /// What happens at one place.
-    fn visit<'a, S: Fabric, O: Origin>(
-        &'a self,
-        datasets: &'a Datasets<S>,
-        origin: &'a O,
+    /// Says what becomes of one place, and gives the chunks that it has yet to store.
+    async fn visit<S: Fabric>(
+        &self,
+        datasets: &Datasets<S>,
+        origin: &impl Origin,
         cuts: Cuts,
-        number: usize,
+        meter: &Meter,
         place: Place,
-    ) -> BoxStream<'a, (usize, Event)> {
-        let (Place::Gone(path) | Place::Listed(Listed { path, .. }, _)) = &place;
-        let begun = stream::iter([Event::Begun(path.clone())]);
-        let steps = stream::unfold(
-            (Stage::Due(place), Chunks::default()),
-            move |(mut stage, mut chunks)| async move {
-                while chunks.0.is_empty() {
-                    let next = match stage {
-                        Stage::Told => return None,
-                        Stage::Ended(ending) => {
-                            return Some((Event::Ended(ending), (Stage::Told, chunks)));
-                        }
-                        Stage::Due(place) => match self.is_wanted(datasets, origin, place).await {
-                            Ok(Ok(path)) => origin.read(&path).await.map(|found| match found {
-                                Some((validator, body)) => Stage::Reading(
-                                    path,
-                                    validator,
-                                    body,
-                                    FileBuilder::new(cuts, b"").into(),
-                                ),
-                                None => Stage::Ended(Ending::Deleted),
-                            }),
-                            Ok(Err(ending)) => Ok(Stage::Ended(ending)),
-                            Err(fault) => Err(fault),
-                        },
-                        Stage::Reading(path, validator, mut body, mut file) => {
-                            match body.next().await {
-                                Some(bytes) => bytes
-                                    .and_then(|it| Ok(file.write(&it, &mut chunks)?))
-                                    .map(|()| Stage::Reading(path, validator, body, file)),
-                                None => {
-                                    drop(body);
-                                    let kind = file.finish(false, &mut chunks);
-                                    self.judge(datasets, origin, &path, validator, kind)
-                                        .await
-                                        .map(Stage::Ended)
-                                }
-                            }
-                        }
-                    };
-                    stage = next.unwrap_or_else(|fault| Stage::Ended(Ending::Failed(fault)));
-                }
-                Some((Event::Chunk(chunks.0.pop_front()?), (stage, chunks)))
-            },
-        );
-        begun.chain(steps).map(move |event| (number, event)).boxed()
-    }
-
-    /// The path to fetch, or else what becomes of the place.
-    async fn is_wanted<S: Fabric>(
-        &self,
-        datasets: &Datasets<S>,
-        origin: &impl Origin,
-        place: Place,
-    ) -> Result<Result<Vec<u8>, Ending>, Fault> {
+    ) -> Result<(Ending, Vec<Cut>), Stop> {
         let (Listed { path, validator }, old) = match place {
-            Place::Gone(_) => return Ok(Err(Ending::Deleted)),
             Place::Listed(listed, old) => (listed, old),
+            Place::Gone(path) => {
+                if !self.may_shrink && !origin.lists_all() && !path.ends_with(b"/") {
+                    check_gone(origin, &path).await?;
+                }
+                return Ok((Ending::Deleted, Vec::new()));
+            }
         };
-        let Some(old) = old.filter(|it| it.modified.nanos > 0) else { return Ok(Ok(path)) };
-        if let Kind::File(file) = &old.kind
-            && datasets.0.is_banned(file.ban()).await?
+        let had = old.as_ref().and_then(|it| match &it.kind {
+            Kind::File(file) => Some(file.hash()),
+            _ => None,
+        });
+        let (path, source) = (&path, &self.source);
+        let mut visit = Visit { slice: self, meter, path, old: None };
+        if let Some((old, had)) = old.as_deref().filter(|it| it.modified.nanos > 0).zip(had)
+            && !datasets.0.is_banned(File::ban_of(had)).await?
         {
-            return Ok(Ok(path));
+            visit.old = Some(old);
+            let seen = if validator.is_some() {
+                validator
+            } else {
+                origin.look(path).await.ok().flatten()
+            };
+            if seen.is_some_and(|it| visit.has(&it)) {
+                return Ok((Ending::Same, Vec::new()));
+            }
         }
-        let validator = if validator.is_some() { validator } else { origin.look(&path).await? };
-        Ok(if validator.is_some_and(|it| it.is_that_of(&self.source, &old)) {
-            Err(Ending::Same)
-        } else {
-            Ok(path)
-        })
-    }
-
-    /// Says what becomes of a file that has been read to its end.
-    async fn judge<S: Fabric>(
-        &self,
-        datasets: &Datasets<S>,
-        origin: &impl Origin,
-        path: &[u8],
-        validator: Validator,
-        kind: Result<Kind, Error>,
-    ) -> Result<Ending, Fault> {
-        let Kind::File(file) = kind? else { unreachable!("a file's builder gives a file") };
-        let is_whole = validator.bytes.is_none_or(|it| it == file.bytes())
-            && (!self.is_only_pass
-                || !validator.is_fresh && origin.look(path).await?.as_ref() == Some(&validator));
-        if !is_whole {
-            return Err(Fault::new(format!(
-                "{} changed at the origin while it was read",
-                shown(path)
-            )));
-        }
-        let is_banned = datasets.0.is_banned(file.ban()).await?;
-        Ok(if is_banned { Ending::Deleted } else { Ending::Fetched(validator, Kind::File(file)) })
+        let rigour = if self.is_only_pass { Rigour::Drift } else { Rigour::NextPass };
+        let (pin, window) = (self.pin, CHUNKS);
+        let fetch = Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had };
+        let ending = match fetch.run(&visit).await? {
+            Got::File(validator, file, rest) => {
+                let is_new = had != Some(file.hash());
+                return Ok((Ending::Fetched(validator, file, is_new), rest));
+            }
+            // A page may list a link that leads nowhere.
+            Got::Absent if !self.may_shrink && (old.is_some() || origin.lists_all()) => {
+                Err(in_doubt(path, "is listed, but the origin says that there is no such file"))?
+            }
+            Got::Absent | Got::Banned if old.is_some() => Ending::Deleted,
+            Got::Absent | Got::Banned | Got::Same => Ending::Same,
+        };
+        Ok((ending, Vec::new()))
     }
 
     /// Makes the new tree.
@@ -401,40 +456,56 @@ impl Slice {
         &self,
         datasets: &Datasets<S>,
         cuts: Cuts,
-        tally: Tally,
+        Tally { paths, changes, fault, is_over, .. }: Tally,
     ) -> Result<Sliced, Error> {
-        let Tally { paths, changes, fault, is_over, stored_bytes, unread, .. } = tally;
-        unread.map_or(Ok(()), Err)?;
         let done = fault.as_ref().map_or(paths.len(), |it| it.0);
         let after = done.checked_sub(1).map_or(self.after.clone(), |last| escape(&paths[&last]));
         let after = (!is_over || fault.is_some()).then_some(after);
         let (fault, compared) = (fault.map(|it| it.1), done as u64);
-        let mut sliced =
-            Sliced { root: self.root, after, fault, compared, stored_bytes, ..Sliced::default() };
+        let mut sliced = Sliced { root: self.root, after, fault, compared, ..Sliced::default() };
+        if changes.is_empty() {
+            return Ok(sliced);
+        }
         let (mut tree, mut pages, mut delete) =
             (TreeBuilder::new(cuts), Chunks::default(), Vec::new());
         for (number, change) in changes {
             let path = &paths[&number];
-            sliced.changed = Some(shown(path));
-            let Some((validator, kind)) = change else {
+            if change.as_ref().is_none_or(|it| it.2) && sliced.changed.is_none() {
+                sliced.changed = Some(shown(path));
+            }
+            let Some((validator, file, _)) = change else {
                 delete.push(path.clone());
                 continue;
             };
             let modified = validator.time(&self.source);
-            let (above, entry) = entry_at(path, modified, kind);
+            let (above, entry) = entry_at(path, modified, Kind::File(file));
             tree.add(&above, entry, &mut pages)?;
             sliced.fetched += 1;
             sliced.has_fresh |= validator.is_fresh;
             sliced.oldest = Some(modified.seconds.min(sliced.oldest.unwrap_or(i64::MAX)));
         }
-        if sliced.changed.is_some() {
-            let puts = tree.finish(&mut pages)?;
-            sliced.stored_bytes += pages.store(datasets, self.pin).await?;
-            let (root, bytes) =
-                datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
-            (sliced.root, sliced.stored_bytes) = (Some(root), sliced.stored_bytes + bytes);
+        let puts = tree.finish(&mut pages)?;
+        let stored = pages.store(datasets, self.pin).await?;
+        let (root, laid) = datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
+        let (root, pruned) = crate::errand::prune(datasets, self.pin, cuts, root, &delete).await?;
+        Ok(Sliced { root: Some(root), stored_bytes: stored + laid + pruned, ..sliced })
+    }
+}
+
+fn in_doubt(path: &[u8], why: &str) -> Fault {
+    let remedy = "if it is to leave the mirror, give `selvedge mirror sync` with --allow-shrink";
+    Fault::new(format!("{} {why}; {remedy}", shown(path)))
+}
+
+/// Asks for a file that its folder's listing lacks.
+async fn check_gone(origin: &impl Origin, path: &[u8]) -> Result<(), Fault> {
+    match origin.read(path).await {
+        Ok(None) | Err(Fault { is_folder: true, .. }) => Ok(()),
+        Ok(Some(_)) => Err(in_doubt(path, "is no longer listed, but the origin still serves it")),
+        Err(Fault { cause, retry_after_ms, .. }) => {
+            let why = format!("is no longer listed, but is not known to be gone ({cause})");
+            Err(Fault { retry_after_ms, ..in_doubt(path, &why) })
         }
-        Ok(sliced)
     }
 }
 
@@ -442,47 +513,45 @@ impl Slice {
 #[derive(Default)]
 struct Tally {
     paths: BTreeMap<usize, Vec<u8>>,
-    changes: BTreeMap<usize, Option<(Validator, Kind)>>,
+    changes: BTreeMap<usize, Option<(Validator, File, bool)>>,
     /// The first place that has failed.
     fault: Option<(usize, Fault)>,
-    /// Why the tree could not be read.
-    unread: Option<Error>,
     is_over: bool,
     held: usize,
-    stored_bytes: u64,
 }
 
 impl Tally {
-    /// Gives back a chunk to store.
-    fn take(&mut self, number: usize, event: Event) -> Option<Bytes> {
-        match event {
-            Event::Begun(path) => {
-                self.held += PATH_BYTES + path.len();
-                self.paths.insert(number, path);
-            }
-            Event::Chunk(bytes) => {
-                self.stored_bytes += bytes.len() as u64;
-                return Some(bytes);
-            }
-            Event::Ended(Ending::Same) => {}
-            Event::Ended(Ending::Deleted) => drop(self.changes.insert(number, None)),
-            Event::Ended(Ending::Fetched(validator, kind)) => {
-                let totals = kind.totals();
-                self.held += if totals.chunks == 0 { totals.bytes as usize } else { 0 };
-                self.changes.insert(number, Some((validator, kind)));
-            }
-            Event::Ended(Ending::Failed(fault)) | Event::Over(Some(Stop::Origin(fault))) => {
-                let wait = self
-                    .fault
-                    .as_ref()
-                    .map_or(0, |it| it.1.retry_after_ms)
-                    .max(fault.retry_after_ms);
-                let first = self.fault.take().filter(|it| it.0 < number).unwrap_or((number, fault));
-                self.fault = Some((first.0, Fault { retry_after_ms: wait, ..first.1 }));
-            }
-            Event::Over(Some(Stop::Tree(error))) => self.unread = Some(error),
-            Event::Over(None) => self.is_over = true,
+    /// Gives back the chunks to store, or what ends the slice with nothing.
+    fn take(
+        &mut self,
+        number: usize,
+        path: Option<Vec<u8>>,
+        ended: Result<(Ending, Vec<Cut>), Stop>,
+    ) -> Result<Vec<Cut>, Stop> {
+        if let Some(path) = path {
+            self.held += PATH_BYTES + path.len();
+            self.paths.insert(number, path);
         }
-        None
+        let (ending, rest) = match ended {
+            Err(Stop::Origin(fault)) => {
+                let wait = self.fault.as_ref().map_or(0, |it| it.1.retry_after_ms);
+                let retry_after_ms = wait.max(fault.retry_after_ms);
+                let first = self.fault.take().filter(|it| it.0 < number).unwrap_or((number, fault));
+                self.fault = Some((first.0, Fault { retry_after_ms, ..first.1 }));
+                return Ok(Vec::new());
+            }
+            ended => ended?,
+        };
+        match ending {
+            Ending::Same => {}
+            Ending::Deleted => drop(self.changes.insert(number, None)),
+            Ending::Fetched(validator, file, is_new) => {
+                self.held += if rest.is_empty() { file.bytes() as usize } else { 0 };
+                self.held += validator.tag.as_ref().map_or(0, String::len);
+                self.changes.insert(number, Some((validator, file, is_new)));
+            }
+            Ending::Over => self.is_over = true,
+        }
+        Ok(rest)
     }
 }

@@ -90,7 +90,7 @@ struct Add {
     /// The bucket's region [default: us-east-1]
     #[arg(long)]
     region: Option<String>,
-    /// Sign with this command's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, which the fabric then keeps
+    /// Sign with this command's AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and any AWS_SESSION_TOKEN, which the fabric then keeps
     // Reads a private bucket. Off, since three peers then store the keys. Turn it on with keys that can
     // only read that bucket. See journal/decisions/disks/mirrors.md.
     #[arg(long)]
@@ -125,7 +125,11 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
 fn add(it: Add) -> Result<ExitCode> {
     let key = |name| std::env::var(name).with_context(|| format!("--signed needs {name}"));
     let keys = match it.signed {
-        true => Some(Keys { id: key("AWS_ACCESS_KEY_ID")?, secret: key("AWS_SECRET_ACCESS_KEY")? }),
+        true => Some(Keys {
+            id: key("AWS_ACCESS_KEY_ID")?,
+            secret: key("AWS_SECRET_ACCESS_KEY")?,
+            session_token: key("AWS_SESSION_TOKEN").ok().filter(|it| !it.is_empty()),
+        }),
         false => None,
     };
     let (name, source) =

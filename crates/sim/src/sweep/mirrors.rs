@@ -9,7 +9,7 @@ use crate::{User, Verdict, Workload};
 use futures_util::future::{Either, select};
 use futures_util::{Stream, StreamExt, stream};
 use selvedge_dataset::{Cuts, Error};
-use selvedge_mirror::{Body, Fault, Listed, Mirror, Origin, Plan, Slice, Source, Validator};
+use selvedge_mirror::{Body, Fault, Listed, Meter, Mirror, Origin, Plan, Slice, Source, Validator};
 use selvedge_role::Resource;
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, Duration, Generation, Rng};
@@ -77,7 +77,9 @@ pub(super) fn plan() -> Plan {
 impl Resource for Mirrors {
     fn apply(&self, effect: &OutsideEffect) -> Result<Bytes, String> {
         let (mut state, generation) = (self.state(), effect.fence.generation);
-        let slice: Slice = serde_json::from_slice(&effect.payload).expect("a mirror sends slices");
+        let slice: Option<Slice> =
+            serde_json::from_slice(&effect.payload).expect("a mirror sends slices");
+        let Some(slice) = slice else { return Ok("null".into()) };
         let ticket = (generation, effect.origin, effect.seq);
         state.generation = state.generation.max(generation);
         match &state.answered {
@@ -116,6 +118,10 @@ impl Simulated {
 }
 
 impl Origin for Simulated {
+    fn lists_all(&self) -> bool {
+        false
+    }
+
     /// Each name is as of another moment.
     fn list(&self, after: &[u8]) -> impl Stream<Item = Result<Listed, Fault>> {
         stream::try_unfold(after.to_vec(), move |after| async move {
@@ -160,7 +166,7 @@ impl Mirrors {
             loop {
                 user.sleep(Duration::from_millis(20)).await;
                 let Some((ticket, slice)) = self.state().asked.clone() else { continue };
-                let sliced = slice.run(&datasets, &origin, Cuts::TINY).await;
+                let sliced = slice.run(&datasets, &origin, Cuts::TINY, &Meter::of(&slice)).await;
                 let mut state = self.state();
                 state.answered = Some((ticket, serde_json::to_vec(&sliced).expect("JSON").into()));
                 state.asked.take_if(|it| it.0 == ticket);

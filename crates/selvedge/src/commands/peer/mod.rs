@@ -253,7 +253,8 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     ensure_sole_process(&settings).await?;
-    let origins = selvedge_origins::Origins::new(options.private_origins == Some(true));
+    let origins =
+        selvedge_origins::Origins::new(options.private_origins == Some(true), memory_bytes);
     let registry =
         settings.registry.clone().with_resource(selvedge_mirror::RESOURCE, origins.clone());
     let fetches = selvedge_origins::Fetches::new(origins.clone());

@@ -1,0 +1,266 @@
+//! Reads what an origin has answered: a listing whole, and a file across broken connections.
+
+use crate::budget::Charge;
+use crate::requests::{Requests, Turns, fault, leaf, root_cause};
+use futures_util::stream;
+use reqwest::header::{
+    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, HeaderMap,
+    HeaderName, IF_RANGE, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
+};
+use reqwest::{Method, Response, StatusCode, Version};
+use selvedge_mirror::{Body, Fault, Validator};
+use selvedge_types::Bytes;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use url::Url;
+
+/// A listing's page is read whole, and within this time.
+const LISTING_BYTES: usize = 64 << 20;
+const LISTING_SPAN: Duration = Duration::from_secs(600);
+/// A body that states no length is taken for a live stream after this.
+const UNSTATED_SPAN: Duration = Duration::from_secs(6 * 3600);
+/// The seconds before each try to resume a body that has got no further.
+const RESUMES: [u64; 4] = [0, 1, 2, 4];
+/// The longest pause that a body waits out.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// Each coding, and the endings of the files that are made so.
+const CODINGS: [(&str, &[&str]); 7] = [
+    ("gzip", &["gz", "tgz", "svgz", "bgz"]),
+    ("br", &["br"]),
+    ("zstd", &["zst", "tzst"]),
+    ("compress", &["z"]),
+    ("bzip2", &["bz2", "tbz2"]),
+    ("xz", &["xz", "txz"]),
+    ("deflate", &[]),
+];
+
+/// An answer whose body has yet to be read.
+pub struct Answer {
+    pub response: Response,
+    pub _turns: Turns,
+}
+
+/// What follows the last dot of a name, in lower case.
+pub fn ending(url: &Url) -> Option<String> {
+    Some(String::from_utf8_lossy(&leaf(url)).rsplit_once('.')?.1.to_ascii_lowercase())
+}
+
+impl Answer {
+    pub fn header(&self, name: HeaderName) -> Option<&str> {
+        self.response.headers().get(name)?.to_str().ok()
+    }
+
+    /// The items of a header that is a list, in lower case.
+    fn items(&self, name: HeaderName) -> impl Iterator<Item = String> {
+        let lines = self.response.headers().get_all(name).into_iter().flat_map(|it| it.to_str());
+        lines.flat_map(|it| it.split(',')).map(|it| it.trim().to_ascii_lowercase())
+    }
+
+    fn time(&self, name: HeaderName) -> Option<SystemTime> {
+        httpdate::parse_http_date(self.header(name)?).ok()
+    }
+
+    pub fn pause(&self) -> Duration {
+        let seconds = self.header(RETRY_AFTER).and_then(|it| it.parse().ok());
+        let until = || {
+            self.time(RETRY_AFTER)?
+                .duration_since(self.time(DATE).unwrap_or_else(SystemTime::now))
+                .ok()
+        };
+        seconds.map(Duration::from_secs).or_else(until).unwrap_or_default()
+    }
+
+    /// Where its redirects have led.
+    pub fn url(&self) -> &Url {
+        self.response.url()
+    }
+
+    pub fn is_html(&self) -> bool {
+        self.items(CONTENT_TYPE).any(|it| it.starts_with("text/html") || it.contains("/xhtml"))
+    }
+
+    fn length(&self) -> Option<u64> {
+        let is_valid = self.header(TRANSFER_ENCODING).is_none();
+        self.header(CONTENT_LENGTH).filter(|_| is_valid)?.parse().ok()
+    }
+
+    /// Whether its body ends only with its connection.
+    pub fn may_be_cut(&self) -> bool {
+        self.length().is_none()
+            && self.items(TRANSFER_ENCODING).last().is_none_or(|it| it != "chunked")
+            && self.response.version() < Version::HTTP_2
+    }
+
+    /// Many servers make their tags from a file's size and its time in seconds.
+    pub fn validator(&self) -> Validator {
+        let seconds =
+            |name| Some(self.time(name)?.duration_since(UNIX_EPOCH).ok()?.as_secs() as i64);
+        let modified = seconds(LAST_MODIFIED);
+        Validator {
+            modified,
+            tag: self.header(ETAG).map(tag_of),
+            bytes: self.length(),
+            is_fresh: modified.zip(seconds(DATE)).is_some_and(|(it, now)| it.abs_diff(now) <= 1),
+            may_be_cut: self.may_be_cut(),
+        }
+    }
+
+    /// Refuses a body that is compressed, unless the name that was `asked` for says so too.
+    fn check_coding(&self, asked: &Url) -> Result<(), Fault> {
+        let mut own = ending(asked);
+        let content = self.items(CONTENT_ENCODING).map(|it| (it, true));
+        for (name, is_content) in content.chain(self.items(TRANSFER_ENCODING).map(|it| (it, false)))
+        {
+            if let Some((_, endings)) =
+                CODINGS.iter().find(|it| it.0 == name.trim_start_matches("x-"))
+                && own.take_if(|it| is_content && endings.contains(&it.as_str())).is_none()
+            {
+                return Err(fault(
+                    asked,
+                    format_args!("it comes compressed with {name}, which was not asked for"),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// The bytes of the file that was `asked` for. They end with a fault if they are known to be cut short.
+    pub fn body(self, requests: &Requests, asked: Url) -> Result<Body, Fault> {
+        self.check_coding(&asked)?;
+        let validator = self.validator();
+        // A weak tag may not be given, and a date is strong only once its second is over.
+        let tag = self.header(ETAG).filter(|it| !it.starts_with("W/"));
+        let proof = tag.or(self.header(LAST_MODIFIED).filter(|_| !validator.is_fresh));
+        let download = Download {
+            requests: requests.clone(),
+            proof: proof.map(String::from),
+            may_be_page: self.is_html() && is_data(&asked),
+            answer: Some(self),
+            began: Instant::now(),
+            asked,
+            validator,
+            read: 0,
+        };
+        Ok(Box::pin(stream::try_unfold(download, async |mut it| {
+            Ok(it.next().await?.map(|bytes| (bytes, it)))
+        })))
+    }
+
+    /// The whole body of a listing. Its parser may copy it, so `charge` has it twice.
+    pub async fn listing(mut self, charge: &mut Charge) -> Result<Vec<u8>, Fault> {
+        let (url, began, mut all) = (self.url().clone(), Instant::now(), Vec::new());
+        self.check_coding(&url)?;
+        while let Some(bytes) =
+            self.response.chunk().await.map_err(|it| fault(&url, root_cause(it)))?
+        {
+            if all.len() + bytes.len() > LISTING_BYTES {
+                return Err(fault(&url, "its listing is over 64 MiB"));
+            } else if began.elapsed() > LISTING_SPAN {
+                return Err(fault(&url, "its listing has not ended in ten minutes"));
+            }
+            charge.add(2 * bytes.len()).map_err(|it| fault(&url, it.cause))?;
+            all.extend_from_slice(&bytes);
+        }
+        Ok(all)
+    }
+}
+
+/// Whether a name is that of a known sort of file which is no web page, nor a program that makes one.
+fn is_data(url: &Url) -> bool {
+    const PROGRAMS: [&str; 7] = ["php", "asp", "aspx", "jsp", "pl", "cgi", "cfm"];
+    const DATA: [&str; 9] = ["parquet", "zst", "h5", "grib", "grib2", "npy", "npz", "whl", "jsonl"];
+    let is_page = String::from_utf8_lossy(&leaf(url)).to_ascii_lowercase().contains("htm");
+    ending(url).is_some_and(|it| {
+        let is_known = mime_guess::from_ext(&it).first_raw().is_some_and(|it| !it.contains("html"));
+        !is_page && !PROGRAMS.contains(&&*it) && (is_known || DATA.contains(&&*it))
+    })
+}
+
+fn begins_as_page(bytes: &[u8]) -> bool {
+    let start = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes).trim_ascii_start();
+    let begins =
+        |it: &str| start.get(..it.len()).is_some_and(|s| s.eq_ignore_ascii_case(it.as_bytes()));
+    ["<!doctype html", "<html", "<head", "<body", "<h1", "<title"].into_iter().any(begins)
+}
+
+struct Download {
+    requests: Requests,
+    asked: Url,
+    answer: Option<Answer>,
+    validator: Validator,
+    /// What `If-Range` is given.
+    proof: Option<String>,
+    /// Whether it is called a web page, though its name says otherwise.
+    may_be_page: bool,
+    began: Instant,
+    read: u64,
+}
+
+impl Download {
+    async fn next(&mut self) -> Result<Option<Bytes>, Fault> {
+        let mut pauses = RESUMES.into_iter().map(Duration::from_secs);
+        self.requests.budget.room().await;
+        while let Some(answer) = &mut self.answer {
+            let broken = match answer.response.chunk().await {
+                Ok(Some(bytes)) => return self.admit(bytes).map(Some),
+                Ok(None) if self.validator.bytes.is_none_or(|it| it <= self.read) => break,
+                // An origin may give less of a range than was asked for.
+                Ok(None) => fault(&self.asked, "it is cut short"),
+                Err(error) => fault(&self.asked, root_cause(error)),
+            };
+            self.answer = None;
+            self.resume(&mut pauses).await.ok_or(broken)?;
+        }
+        Ok(None)
+    }
+
+    fn admit(&mut self, bytes: Bytes) -> Result<Bytes, Fault> {
+        if self.read == 0 && self.may_be_page && begins_as_page(&bytes) {
+            return Err(fault(&self.asked, "a web page comes in its place"));
+        } else if self.validator.bytes.is_none() && self.began.elapsed() > UNSTATED_SPAN {
+            return Err(fault(&self.asked, "it states no length, and has not ended in six hours"));
+        }
+        self.read += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    /// Asks for the rest. It goes by way of the first address, since a redirect's may have expired.
+    async fn resume(&mut self, pauses: &mut impl Iterator<Item = Duration>) -> Option<()> {
+        let (first, total) = (self.read, self.validator.bytes.filter(|_| self.read > 0)?);
+        let range = format!("bytes={first}-").try_into().ok()?;
+        let headers = HeaderMap::from_iter([
+            (RANGE, range),
+            (IF_RANGE, self.proof.as_ref()?.try_into().ok()?),
+        ]);
+        let mut quiet = Duration::ZERO;
+        loop {
+            tokio::time::sleep(pauses.next()?.max(quiet)).await;
+            let answer = match self.requests.send_with(Method::GET, &self.asked, &headers).await {
+                Ok(answer) => answer?,
+                Err(fault) => {
+                    let wanted = Duration::from_millis(fault.retry_after_ms);
+                    quiet = Some(wanted).filter(|&it| it <= LONGEST_PAUSE)?;
+                    continue;
+                }
+            };
+            // Not every server heeds `If-Range`, and another of several may have begun the file.
+            let now = answer.validator();
+            let is_same = now.tag == self.validator.tag
+                && now.modified.map_or(now.tag.is_some(), |it| Some(it) == self.validator.modified);
+            if !is_same {
+                continue;
+            }
+            let range = answer.header(CONTENT_RANGE)?;
+            let is_rest = answer.response.status() == StatusCode::PARTIAL_CONTENT
+                && range.starts_with(&format!("bytes {first}-"))
+                && range.ends_with(&format!("/{total}"))
+                && answer.check_coding(&self.asked).is_ok();
+            return is_rest.then(|| self.answer = Some(answer));
+        }
+    }
+}
+
+/// An entity tag, without what a proxy or a listing may add.
+pub fn tag_of(text: &str) -> String {
+    text.trim_start_matches("W/").trim_matches('"').into()
+}
