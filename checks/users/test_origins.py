@@ -192,11 +192,12 @@ def test_a_mirror_of_nginx_fetches_only_what_has_changed(
         assert mirrored(fabric) == files_in(root)
         lines = (tmp_path / "requests").read_text().splitlines()
         read = {
-            it.split('"GET /pub/')[1].split()[0]
+            it.split('"GET /pub/')[1].split()[0]: it.split('"')[2].split()[0]
             for it in lines
             if '"GET /pub/' in it and "/ HTTP" not in it
         }
-        assert read == {"d/e", "empty/inner", "many/7"}
+        gone = {"d/e/%C3%BCn%C3%AF": "404", "empty": "301"}
+        assert read == {"d/e": "200", "empty/inner": "200", "many/7": "200"} | gone
 
         ask(fabric, "dataset", "takedown", "obs/d.txt", "--for-good")
         until(lambda: ask(fabric, "mirror", "sync", "obs")["version"] == 3)

@@ -166,7 +166,7 @@ impl Answer {
 }
 
 /// Whether a name is that of a known sort of file which is no web page, nor a program that makes one.
-fn is_data(url: &Url) -> bool {
+pub fn is_data(url: &Url) -> bool {
     const PROGRAMS: [&str; 7] = ["php", "asp", "aspx", "jsp", "pl", "cgi", "cfm"];
     const DATA: [&str; 9] = ["parquet", "zst", "h5", "grib", "grib2", "npy", "npz", "whl", "jsonl"];
     let is_page = String::from_utf8_lossy(&leaf(url)).to_ascii_lowercase().contains("htm");

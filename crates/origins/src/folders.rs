@@ -1,6 +1,6 @@
 //! An origin whose folders are pages of links, as nginx and Apache make them.
 
-use crate::answer::Answer;
+use crate::answer::{Answer, is_data};
 use crate::budget::Account;
 use crate::page::{self, Mark, name_in};
 use crate::requests::{Requests, fault, leaf};
@@ -82,13 +82,15 @@ impl Pages {
                     let inside = name_in(&link, &at).map(|it| (it, link.query().is_some()));
                     let outside = || Some((name_in(&link, elsewhere.as_ref()?)?, true));
                     let Some((name, has_address)) = inside.or_else(outside) else { continue };
-                    if is_next && (link.query().is_some() || name.ends_with(b"/")) {
+                    // A link with a query may be a search or a form, unless it names a file of data.
+                    let (is_folder, has_query) = (name.ends_with(b"/"), link.query().is_some());
+                    if is_next && is_folder || has_query && !is_folder && !is_data(&link) {
                         continue;
                     } else if at.scheme() == "https" && link.scheme() == "http" {
                         _ = link.set_scheme("https");
                     }
                     // A folder's query only orders its page.
-                    if name.ends_with(b"/") {
+                    if is_folder {
                         link.set_query(None);
                     }
                     self.folder.add(name, has_address.then_some(Detail::Address(link)))?;
@@ -158,15 +160,15 @@ impl Server for Folders {
         let Pages { mut folder, at, is_titled, has_parent, has_content, .. } = pages;
         // A server makes a listing for each request, so a page with a tag is somebody's `index.html`.
         let is_listing = is_titled || has_parent && !(is_static && folder.is_empty());
-        if leaf(&at) != leaf(&url) && !(is_listing && !folder.is_empty()) {
+        if leaf(&at) != leaf(&url) && (folder.is_empty() || !is_listing) {
             return Err(fault(
                 &url,
                 format_args!("it redirects to {:.300}, which is no listing", at.path()),
             ));
-        } else if folder.is_empty() && has_content && !is_listing {
+        } else if folder.is_empty() && (has_content || is_static) && !is_listing {
             return Err(fault(
                 &url,
-                "its page lists no file, and is no listing of an empty folder",
+                "its page lists no file, and is no listing; the origin must list each folder, with no index page in the way",
             ));
         }
         folder.moved = (at != url).then_some(at);

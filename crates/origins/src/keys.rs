@@ -97,7 +97,11 @@ fn only_a_whole_listing_is_read() {
     let xml = r#"<?xml version="1.0"?><s3:ListBucketResult xmlns:s3="other"><Contents><Key> a&amp;&#98; </Key>
         <ETag>&quot;1&quot;</ETag><Owner><Size>9</Size></Owner></Contents><NextMarker/></s3:ListBucketResult>"#;
     let mut rows = Vec::new();
-    let page = Page::read(xml.as_bytes(), |it| Ok(rows.extend([it]))).unwrap();
+    let page = Page::read(xml.as_bytes(), |it| {
+        rows.push(it);
+        Ok(())
+    })
+    .unwrap();
     let validator = Validator { tag: Some("1".into()), ..Validator::default() };
     assert_eq!((page, rows), (Page::default(), vec![(" a&b ".into(), Some(validator))]));
     for xml in [&xml[..xml.len() - 22], "<Error><Code>SlowDown</Code></Error>", "<html></html>", ""]

@@ -213,8 +213,13 @@ impl Requests {
         if let retry_after_ms @ 1.. = host.quiet_ms(Duration::ZERO) {
             return Err(Fault { retry_after_ms, ..Fault::new("the origin has asked for a pause") });
         }
-        let request = self.client.request(method, url.clone()).headers(headers.clone());
-        let response = request.header(ACCEPT_ENCODING, "identity").send().await;
+        let request = || self.client.request(method.clone(), url.clone()).headers(headers.clone());
+        let send = || request().header(ACCEPT_ENCODING, "identity").send();
+        let response = match send().await {
+            // A server may close an idle connection just as it is used again.
+            Err(error) if !error.is_connect() && !error.is_timeout() => send().await,
+            response => response,
+        };
         let response = response.map_err(|it| Fault::new(root_cause(it)))?;
         Ok((Answer { response, _turns: turns }, host))
     }

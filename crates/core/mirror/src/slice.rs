@@ -1,7 +1,7 @@
 //! Compares a tree with its origin for a few seconds, and fetches what differs.
 //!
 //! **A file is deleted only once a listing has gone past its place, and its own address is gone too.**
-//! Either is enough if shrinking is allowed, and the listing if it is one that names every file.
+//! Either is enough if shrinking is allowed. A bucket's listing always is.
 
 use crate::fetch::{Cut, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::job::Ruin;

@@ -1,4 +1,5 @@
-//! A workload in which a mirror follows an origin that changes, fails and is caught in mid-write.
+//! A workload in which a mirror follows an origin that changes, fails and is caught in mid-write. It
+//! also stalls, cuts bodies, lies about times, denies files to a look, and leaves one out of its listing.
 //!
 //! Every version must be a tree that the origin had, and the last one the tree that it has. The role is
 //! the real one. Its slices are the real ones too, but the first site's user runs them, since a
@@ -38,6 +39,10 @@ pub(super) struct State {
     pub trees: Vec<Tree>,
     pub fails: bool,
     states_sizes: bool,
+    /// The name that the present slice's listing lacks.
+    hidden: Option<&'static str>,
+    /// Where each file was last cut. Nobody could tell two equal cuts from its end.
+    cuts: BTreeMap<Vec<u8>, usize>,
     is_served: bool,
     generation: Generation,
     asked: Option<(Ticket, Slice)>,
@@ -102,7 +107,21 @@ pub(super) struct Simulated(pub Mirrors, pub User);
 impl Simulated {
     fn validator(&self, number: u64) -> Validator {
         let bytes = self.0.state().states_sizes.then(|| content(number).len() as u64);
-        Validator { tag: Some(number.to_string()), bytes, ..Validator::default() }
+        let modified = self.misbehaves(10).then_some(3);
+        let (tag, may_be_cut) = (Some(number.to_string()), bytes.is_none());
+        Validator { tag, bytes, modified, may_be_cut, is_fresh: false }
+    }
+
+    fn misbehaves(&self, one_in: u64) -> bool {
+        self.0.state().fails && self.1.random(one_in) == 0
+    }
+
+    /// For a spell it hides a name that the slice's tree has. No mirror can miss any other.
+    async fn choose_hidden(&self, slice: &Slice) -> Option<&'static str> {
+        let is_spell = self.0.state().trees.len() % 4 == 3 && self.0.state().fails;
+        let root = serde_json::to_value(slice).expect("JSON")["root"].take();
+        let root = serde_json::from_value(root).ok().filter(|_| is_spell)?;
+        self.1.datasets().child(root, b"h").await.ok()?.map(|_| "h")
     }
 
     /// What the origin has after a while, unless it fails.
@@ -125,7 +144,8 @@ impl Origin for Simulated {
     /// Each name is as of another moment.
     fn list(&self, after: &[u8]) -> impl Stream<Item = Result<Listed, Fault>> {
         stream::try_unfold(after.to_vec(), move |after| async move {
-            let next = self.ask().await?.into_iter().find(|it| it.0 > after);
+            let hidden = self.0.state().hidden.unwrap_or_default().as_bytes();
+            let next = self.ask().await?.into_iter().find(|it| it.0 > after && it.0 != hidden);
             Ok(next.map(|(path, number)| {
                 let validator = (self.1.random(2) == 0).then(|| self.validator(number));
                 (Listed { path: path.clone(), validator }, path)
@@ -134,7 +154,8 @@ impl Origin for Simulated {
     }
 
     async fn look(&self, path: &[u8]) -> Result<Option<Validator>, Fault> {
-        Ok(self.ask().await?.get(path).copied().map(|it| self.validator(it)))
+        let number = self.ask().await?.get(path).copied();
+        Ok(number.filter(|_| !self.misbehaves(20)).map(|it| self.validator(it)))
     }
 
     /// A file's second half is from whatever has been written over it by then.
@@ -145,7 +166,13 @@ impl Origin for Simulated {
         let half = first.len();
         let second = async move {
             let now = origin.ask().await?.get(&path).copied().unwrap_or(number);
-            Ok(content(now).into_iter().skip(half).collect())
+            let mut rest = Vec::from_iter(content(now).into_iter().skip(half));
+            if origin.misbehaves(20) {
+                let cuts = &mut origin.0.state().cuts;
+                let cut = cuts.entry(path).and_modify(|it| *it += 1).or_default();
+                rest.truncate(*cut % rest.len().max(1));
+            }
+            Ok(rest.into())
         };
         Ok(Some((
             self.validator(number),
@@ -166,6 +193,8 @@ impl Mirrors {
             loop {
                 user.sleep(Duration::from_millis(20)).await;
                 let Some((ticket, slice)) = self.state().asked.clone() else { continue };
+                let hidden = origin.choose_hidden(&slice).await;
+                self.state().hidden = hidden;
                 let sliced = slice.run(&datasets, &origin, Cuts::TINY, &Meter::of(&slice)).await;
                 let mut state = self.state();
                 state.answered = Some((ticket, serde_json::to_vec(&sliced).expect("JSON").into()));
