@@ -5,7 +5,7 @@ import os
 import tempfile
 import time
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
@@ -83,14 +83,28 @@ class Datasets:
         public: bool | None = None,
         quota: int | None = None,
         allow_empty: bool = False,
+        allow_shrink: bool = False,
     ) -> int:
         """Makes a folder, or a mapping of paths to bytes, the next version. Gives its number.
 
         If only times have changed, it gives the latest version's. A tree with no file is refused
-        without `allow_empty`, since that is also what a bare mount point has.
+        without `allow_empty`, since that is also what a bare mount point has. Without
+        `allow_shrink`, so is one for which `keep` would retire a much larger version.
         """
         terms = {"keep": keep, "public": public, "quota": quota, "allow_empty": allow_empty or None}
-        return self._commit(name, self._draft(_changing(name, "/draft", **terms), tree))
+        path = _changing(name, "/draft", **terms, allow_shrink=allow_shrink or None)
+        tries, deadline = 0, None
+        while True:
+            tries += 1
+            draft = self._draft(path, tree)
+            # Another's version may be of this folder at a later time, so it is read again.
+            draft["commit"]["looks_again"] = tries < READINGS and not isinstance(tree, Mapping)
+            try:
+                return self._commit(name, draft)
+            except RequestError as error:
+                deadline = deadline or time.monotonic() + self._transport.patience
+                if error.code != "conflict" or (tries >= READINGS and time.monotonic() >= deadline):
+                    raise
 
     def commit(
         self,
@@ -101,6 +115,7 @@ class Datasets:
         base: int | None = None,
         keep: int | None = None,
         allow_empty: bool = False,
+        allow_shrink: bool = False,
     ) -> int:
         """Makes the next version from the latest, and gives its number.
 
@@ -110,7 +125,7 @@ class Datasets:
         """
         paths = [delete] if isinstance(delete, str) else delete
         terms = {"merge": True, "base": base, "keep": keep, "allow_empty": allow_empty or None}
-        path = _changing(name, "/draft", **terms) + "".join(
+        path = _changing(name, "/draft", **terms, allow_shrink=allow_shrink or None) + "".join(
             f"&delete={segment(it)}" for it in paths
         )
         return self._commit(name, self._draft(path, {} if put is None else put))

@@ -16,7 +16,7 @@ const TICK: Duration = Duration::from_millis(20);
 const COARSE_TICK: Duration = Duration::from_millis(2020);
 
 /// It has no inode numbers, which some disks draw anew for what the kernel has forgotten.
-type Mark = blake3::Hash;
+pub type Mark = blake3::Hash;
 
 #[derive(Default)]
 pub struct Look {
@@ -98,8 +98,12 @@ impl Look {
     }
 
     pub fn agrees_with(&self, other: &Look) -> bool {
-        let mark = |look: &Look| look.seen.get(&b""[..]).map(|root| root.mark);
-        mark(self) == mark(other)
+        self.mark() == other.mark()
+    }
+
+    /// Stands for all that it has seen.
+    pub fn mark(&self) -> Option<Mark> {
+        self.seen.get(&b""[..]).map(|root| root.mark)
     }
 
     /// Notes what was read at `path` after this look.

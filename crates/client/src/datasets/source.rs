@@ -1,15 +1,16 @@
 //! A folder on disk, as something to publish.
 
 use super::folder::Folder;
-use super::looks::Look;
+use super::looks::{Look, Mark};
 use super::scan::{CHANGED, Reader, Scan, fault};
 use crate::Client;
 use futures_util::{Stream, stream};
 use rustix::fs::{Stat, stat};
 use rustix::io::Errno;
-use selvedge_dataset::{Built, Chunk, Error, Options, Result, Sink, Source, Version};
+use selvedge_dataset::{Built, Chunk, Error, Options, Result, SecondLook, Sink, Source, Version};
 use selvedge_dataset::{Entry, Kind, Node};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use tokio::sync::mpsc;
 
 /// How many chunks may wait between the disk and the network.
@@ -40,17 +41,25 @@ impl Client {
 pub struct OnDisk {
     path: PathBuf,
     absolute: PathBuf,
-    root: Folder,
+    root: Arc<Folder>,
     progress: Progress,
+    /// The look that ended its reading.
+    last: Arc<OnceLock<Mark>>,
 }
 
 impl OnDisk {
     /// The folder at `path`. `progress` is told how many bytes of files are done.
     pub fn open(path: &Path, progress: impl Fn(u64) + Send + Sync + 'static) -> Result<OnDisk> {
         let unreadable = |why| Error::Invalid(format!("can't read {}: {why}", path.display()));
-        let root = Folder::open(path).map_err(unreadable)?;
+        let root = Folder::open(path).map_err(unreadable)?.into();
         let absolute = std::path::absolute(path).map_err(unreadable)?;
-        Ok(OnDisk { path: path.into(), absolute, root, progress: Box::new(progress) })
+        Ok(OnDisk {
+            path: path.into(),
+            absolute,
+            root,
+            progress: Box::new(progress),
+            last: Arc::default(),
+        })
     }
 
     /// Reads the tree between two looks that agree.
@@ -64,6 +73,7 @@ impl OnDisk {
             let before = std::mem::replace(&mut last, look()?);
             self.check_in_place()?;
             if last.agrees_with(&before) {
+                last.mark().into_iter().for_each(|it| _ = self.last.set(it));
                 return read;
             }
             last.inherit(before);
@@ -134,6 +144,19 @@ impl Source for OnDisk {
 
     fn build(self) -> impl Stream<Item = Result<Built>> {
         built_by(move |listener| self.read(listener))
+    }
+
+    fn second_look(&self) -> Option<SecondLook> {
+        let (path, absolute) = (self.path.clone(), self.absolute.clone());
+        let (root, last) = (self.root.clone(), self.last.clone());
+        let same = Arc::new(OnDisk { path, absolute, root, progress: Box::new(drop), last });
+        Some(Box::new(move || {
+            let it = same.clone();
+            Box::pin(super::off_thread(move || {
+                let mark = Look::at(&it.root, &mut || Ok(())).ok().and_then(|look| look.mark());
+                mark.is_some() && mark.as_ref() == it.last.get() && it.check_in_place().is_ok()
+            }))
+        }))
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the catalogs are asked.
 
 use crate::catalog::{Basis, CATALOGS, OUTDATED, PAGE};
+use crate::error::NO_DATASET;
 use crate::{
     Address, Catalog, Dataset, Error, Reference, Result, Settings, Store, Version, check_name,
 };
@@ -158,14 +159,26 @@ impl<S: Store> Datasets<S> {
         self.set_and_describe(name, settings).await.map(drop)
     }
 
-    /// The same, and gives the dataset as it was found, with those settings. A read afterwards
-    /// could be refused, which would deny the change.
-    pub async fn set_and_describe(&self, name: &str, settings: Settings) -> Result<Dataset> {
-        let found = self.resolve(name, None).await?;
-        self.change(name, |basis| self.0.call(Catalog::of(name).set(name.into(), settings, basis)))
-            .await?;
-        let is_public = settings.is_public.unwrap_or(found.is_public);
-        Ok(Dataset { is_public, quota: settings.quota.unwrap_or(found.quota), ..found })
+    /// The same, and gives the dataset as it was found, with those settings, if it has a version. A
+    /// read afterwards could be refused, which would deny the change.
+    pub async fn set_and_describe(
+        &self,
+        name: &str,
+        settings: Settings,
+    ) -> Result<Option<Dataset>> {
+        let found = match self.resolve(name, None).await {
+            Err(Error::NotFound(_) | Error::Retired(_)) => None,
+            found => Some(found?),
+        };
+        let set = |basis| self.0.call(Catalog::of(name).set(name.into(), settings, basis));
+        self.change(name, set).await.map_err(|error| match error {
+            Error::Role(selvedge_role::Error::Rejected(it)) if it == NO_DATASET => no_dataset(name),
+            error => error,
+        })?;
+        Ok(found.map(|found| {
+            let is_public = settings.is_public.unwrap_or(found.is_public);
+            Dataset { is_public, quota: settings.quota.unwrap_or(found.quota), ..found }
+        }))
     }
 
     /// Sends a change with the dataset's newest basis, until that is still the newest where it commits.

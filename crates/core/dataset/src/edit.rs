@@ -156,7 +156,7 @@ impl<S: Store> Datasets<S> {
         Ok((root, graft.added.into_inner()))
     }
 
-    async fn latest(&self, name: &str) -> Result<Option<Version>> {
+    pub(crate) async fn latest(&self, name: &str) -> Result<Option<Version>> {
         match self.0.call(Catalog::of(name).resolve(name.into(), None)).await {
             Err(error) if error.is_not_kept() => Ok(None),
             found => Ok(found?.map(|it| it.version)),

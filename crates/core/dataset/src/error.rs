@@ -14,7 +14,16 @@ pub(crate) const NOT_KEPT: &str = "that version is no longer kept";
 pub(crate) const MOVED: &str = "another version has become the latest since this edit was made";
 
 /// How the refusal of an edit begins that can't be laid over the latest version.
-const CONFLICT: &str = "this commit conflicts with another, so nothing was published: ";
+pub(crate) const CONFLICT: &str = "this commit conflicts with another, so nothing was published: ";
+
+/// How that ends where a version has come since a tree was read.
+pub(crate) const OVERTAKEN: &str = "has come since this tree was read, and may be newer than it";
+
+/// How it refuses the commit of a mirror that has had an order since.
+pub(crate) const FENCED: &str = "the mirror has been changed or removed since this run began";
+
+/// How it refuses settings for a name that has had neither a version nor a mirror.
+pub(crate) const NO_DATASET: &str = "there is no such dataset";
 
 /// How the refusal of a tree begins that lacks a chunk.
 pub(crate) const NOT_WHOLE: &str = "the tree is not whole, so nothing was published: ";
@@ -54,6 +63,15 @@ impl Error {
     /// Whether an [edit](crate::Datasets::edit) was refused because another had changed one of its paths.
     pub fn is_conflict(&self) -> bool {
         matches!(self, Error::Role(RoleError::Rejected(cause)) if cause.starts_with(CONFLICT))
+    }
+
+    /// Whether a mirror's commit was refused because the catalog has taken a later order of it.
+    pub fn is_fenced(&self) -> bool {
+        matches!(self, Error::Role(RoleError::Rejected(cause)) if cause == FENCED)
+    }
+
+    pub(crate) fn is_overtaken(&self) -> bool {
+        matches!(self, Error::Role(RoleError::Rejected(cause)) if cause.ends_with(OVERTAKEN))
     }
 
     /// Whether a tree lacks a chunk, or the fabric has lost one.

@@ -65,7 +65,7 @@ pub use kept::Pages;
 pub use keys::{Key, KeyQuery};
 pub use links::{Links, Reached, Unlisted};
 pub use page::{Branch, Content, Entry, File, Kind, MAX_DEPTH, Modified, Node, Totals, join};
-pub use publish::{AllowEmpty, Built, Options, Source, Unsent};
+pub use publish::{Allowing, Built, Options, SecondLook, Source, Unsent};
 pub use read::{Listing, Walk};
 pub use served::{Renewal, Sent, Served};
 pub use store::{Fabric, Store};

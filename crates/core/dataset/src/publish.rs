@@ -7,11 +7,11 @@ use crate::catalog::{Commit, Draft, LEASE, Receipt, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
 use crate::{Catalog, Chunk, Datasets, Error, Kind, Node, Result, Settings, Store, Version};
-use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
+use alloc::{boxed::Box, collections::BTreeSet, format, string::String, vec::Vec};
 use core::future::ready;
 use core::pin::pin;
-use futures_util::future::{Either, select, try_join_all};
-use futures_util::{Stream, TryFutureExt, TryStreamExt};
+use futures_util::future::{BoxFuture, Either, select, try_join_all};
+use futures_util::{FutureExt, Stream, TryFutureExt, TryStreamExt};
 use selvedge_role::Call;
 use selvedge_types::file::overlap;
 use selvedge_types::operation::{Failure, RoleError};
@@ -23,6 +23,9 @@ const RECENT: usize = 1 << 18;
 
 /// How often a commit whose outcome is unknown is sent.
 const COMMITS: usize = 6;
+
+/// How often a tree is looked at again, while other versions keep coming.
+const SECOND_LOOKS: usize = 16;
 
 /// How often it asks whether the commit of a large tree has ended.
 const LOOK: Duration = Duration::from_millis(500);
@@ -52,30 +55,65 @@ pub trait Source {
     /// Says so. It is off by default, since a bare mount point and a failed `tar` give such a tree,
     /// and `keep` would retire the real versions for it. Turn it on where a dataset may rightly
     /// have nothing. See journal/bugs/datasets/an-empty-tree-retired-everything.md.
-    fn allow_empty(self, is_allowed: bool) -> AllowEmpty<Self>
+    fn allow_empty(self, is_allowed: bool) -> Allowing<Self>
     where
         Self: Sized,
     {
-        AllowEmpty(self, is_allowed)
+        Allowing { empty: is_allowed, shrink: self.allows_shrink(), source: self }
+    }
+
+    /// Whether it is meant to retire versions that are much larger.
+    fn allows_shrink(&self) -> bool {
+        false
+    }
+
+    /// Says so. It is off by default, since a stray file in a bare mount point gives such a tree.
+    /// Turn it on once you have looked at the tree, or where its size rightly varies. See
+    /// journal/bugs/datasets/keep-retired-for-an-unsound-successor.md.
+    fn allow_shrink(self, is_allowed: bool) -> Allowing<Self>
+    where
+        Self: Sized,
+    {
+        Allowing { empty: self.allows_empty(), shrink: is_allowed, source: self }
+    }
+
+    /// What can tell later whether the tree is still as it was built, if anything can.
+    fn second_look(&self) -> Option<SecondLook> {
+        None
     }
 }
 
-/// What [`Source::allow_empty`] gives.
-#[derive(Clone, Debug)]
-pub struct AllowEmpty<T>(T, bool);
+/// Says whether a tree is still as it was built.
+pub type SecondLook = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
 
-impl<T: Source> Source for AllowEmpty<T> {
+/// What [`Source::allow_empty`] and [`Source::allow_shrink`] give.
+#[derive(Clone, Debug)]
+pub struct Allowing<T> {
+    source: T,
+    empty: bool,
+    shrink: bool,
+}
+
+impl<T: Source> Source for Allowing<T> {
     const ASKED: usize = T::ASKED;
     const SENT: usize = T::SENT;
     const HELD: usize = T::HELD;
     const IS_DATED: bool = T::IS_DATED;
 
     fn build(self) -> impl Stream<Item = Result<Built>> {
-        self.0.build()
+        self.source.build()
     }
 
     fn allows_empty(&self) -> bool {
-        self.1
+        self.empty
+    }
+
+    fn allows_shrink(&self) -> bool {
+        self.shrink
+    }
+
+    fn second_look(&self) -> Option<SecondLook> {
+        self.source.second_look()
     }
 }
 
@@ -162,8 +200,7 @@ impl<S: Store> Datasets<S> {
         key: SmolStr,
     ) -> Result<Version> {
         let Some(receipt) = self.receipt(name, &key).await? else {
-            let commit = self.prepare(name, source, options).await?;
-            return self.commit(Commit { key: Some(key.into()), ..commit }).await;
+            return self.publish_as(name, source, options, Some(key.into())).await;
         };
         Ok(receipt.answer(root_of(source).await?, options.keep, options.settings)?)
     }
@@ -184,18 +221,44 @@ impl<S: Store> Datasets<S> {
         source: impl Source,
         options: Options,
     ) -> Result<Version> {
-        self.commit(self.prepare(name, source, options).await?).await
+        self.publish_as(name, source, options, None).await
     }
 
-    /// The first half of [`publish`](Datasets::publish): stores the tree, and changes no dataset.
-    pub async fn prepare(
+    async fn publish_as(
         &self,
         name: &str,
         source: impl Source,
         options: Options,
+        key: Option<String>,
+    ) -> Result<Version> {
+        let look = source.second_look();
+        let looks_again = look.is_some();
+        let mut commit = Commit { key, looks_again, ..self.prepare(name, source, options).await? };
+        let mut sent = self.send_commit(&commit).await;
+        for left in (0..SECOND_LOOKS).rev() {
+            let is_overtaken = sent.as_ref().is_err_and(Error::is_overtaken);
+            let Some(look) = look.as_ref().filter(|_| is_overtaken) else { break };
+            let seen = self.latest(name).await?.map_or(0, |it| it.number);
+            if !self.renewing(&commit.draft, look().map(Ok)).await? {
+                break;
+            }
+            // Beside a busy writer no look is the last, but this one has outlasted many versions.
+            (commit.seen, commit.looks_again) = (Some(seen), left > 0);
+            sent = self.send_commit(&commit).await;
+        }
+        self.end_commit(&commit, sent).await
+    }
+
+    /// The first half of [`publish`](Datasets::publish): stores the tree, and changes no dataset.
+    pub async fn prepare<T: Source>(
+        &self,
+        name: &str,
+        source: T,
+        options: Options,
     ) -> Result<Commit> {
         let draft = self.0.call(options.begin(name)?).await?;
-        self.fill(draft, source, options).await
+        let seen = T::IS_DATED.then(|| draft.base.map_or(0, |it| it.number));
+        Ok(Commit { seen, ..self.fill(draft, source, options).await? })
     }
 
     /// The second half. A repeat gives the same version.
@@ -224,9 +287,12 @@ impl<S: Store> Datasets<S> {
     ) -> Result<Commit> {
         let Options { keep, settings } = options;
         draft.quota = settings.quota.unwrap_or(draft.quota);
-        let (mut added, allows_empty) = (0, source.allows_empty());
+        let (mut added, allows_empty, allows_shrink) =
+            (0, source.allows_empty(), source.allows_shrink());
         match self.renewing(&draft, self.upload(&draft, source, &mut added)).await {
-            Ok(commit) => Ok(Commit { added, keep, settings, allows_empty, ..commit }),
+            Ok(commit) => {
+                Ok(Commit { added, keep, settings, allows_empty, allows_shrink, ..commit })
+            }
             Err(error) => Err(self.give_up(&draft, added, error).await),
         }
     }

@@ -169,27 +169,10 @@ impl Job {
         let Some(root) = self.root.filter(|it| it.totals.files > 0) else {
             return Next::GiveUp(Fault::new("the origin lists no file"), Ruin::Refused);
         };
-        let (old, new) = (self.base.unwrap_or(root).totals, root.totals);
-        let least = u128::from(100 - plan.max_shrink_percent);
-        let has_shrunk = |old: u64, new: u64| u128::from(new) * 100 < u128::from(old) * least;
-        if !may_shrink && (has_shrunk(old.files, new.files) || has_shrunk(old.bytes, new.bytes)) {
-            return Next::GiveUp(
-                Fault::new(format!(
-                    "the origin has shrunk by over {}%, from {} files of {} bytes to {} of {}; if that is right, \
-                 give `selvedge mirror sync {} --allow-shrink`",
-                    plan.max_shrink_percent,
-                    old.files,
-                    old.bytes,
-                    new.files,
-                    new.bytes,
-                    self.draft.name
-                )),
-                Ruin::Refused,
-            );
-        }
         Next::Commit(Box::new(Commit {
             added: self.progress.stored_bytes,
             keep: plan.keep,
+            max_shrink_percent: (!may_shrink).then_some(plan.max_shrink_percent),
             oldest_change: Some(self.oldest.unwrap_or(i64::MAX)),
             ..Commit::of(self.draft.clone(), root)
         }))

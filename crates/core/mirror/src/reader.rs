@@ -5,7 +5,7 @@
 
 use crate::errand::Edition;
 use crate::stock::{Stretch, Word};
-use crate::{Fault, Mirror};
+use crate::{Fault, Mirror, Status};
 use alloc::{format, string::String, vec::Vec};
 use core::ops::Range;
 use futures_util::stream::{self, BoxStream};
@@ -51,15 +51,23 @@ pub enum Found {
 }
 
 async fn fetches_on_miss(role: &impl Fabric, name: &str) -> Result<bool> {
+    Ok(on_miss_status(role, name).await?.is_some())
+}
+
+async fn on_miss_status(role: &impl Fabric, name: &str) -> Result<Option<Status>> {
     match role.call(Mirror::at(name).status()).await {
-        Err(Error::Fabric(Failure::NoSuchKind(_))) => Ok(false),
-        status => Ok(status?.is_some_and(|it| it.held.is_some())),
+        Err(Error::Fabric(Failure::NoSuchKind(_))) => Ok(None),
+        status => Ok(status?.filter(|it| it.held.is_some())),
     }
 }
 
 /// Whether a version is one of a mirror that fetches on a miss.
 pub async fn is_partial(role: &impl Fabric, dataset: &Dataset) -> Result<bool> {
-    Ok(dataset.is_mirrored && fetches_on_miss(role, &dataset.name).await?)
+    if dataset.version.is_partial || !dataset.is_mirrored {
+        return Ok(dataset.version.is_partial);
+    }
+    // An earlier release marked no version.
+    Ok(on_miss_status(role, &dataset.name).await?.is_some_and(|it| it.is_inherited))
 }
 
 /// Has such a mirror make an empty version, if all have been retired. Says whether it is one, and

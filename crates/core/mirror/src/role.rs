@@ -5,7 +5,7 @@ use crate::stock::{self, Held, Standing, Stock, Stretch};
 use crate::{Edition, Fault, Index, Progress, RESOURCE, Slice, Sliced, Source};
 use alloc::string::{String, ToString};
 use alloc::{boxed::Box, format};
-use selvedge_dataset::catalog::{Commit, Draft, LEASE};
+use selvedge_dataset::catalog::{Commit, Draft, LEASE, Mirroring};
 use selvedge_dataset::{Catalog, Node, Settings};
 use selvedge_role::{Call, Caller, Context, Error, Flow, Result, ensure, role, stored};
 use selvedge_types::Duration;
@@ -34,7 +34,7 @@ pub struct Plan {
     pub every_ms: u64,
     /// Retires all but this many of the newest versions.
     pub keep: Option<u64>,
-    /// Changes to the dataset, which come with the next run that succeeds.
+    /// Changes to the dataset, which `add` makes at once.
     pub settings: Settings,
     /// A tree that has lost more than this of its files or its bytes is refused.
     pub max_shrink_percent: u8,
@@ -70,6 +70,9 @@ pub struct Status {
     /// Set if it fetches on a miss.
     #[serde(default)]
     pub held: Option<Held>,
+    /// Whether an earlier release began it, and the catalog may have yet to hear of that.
+    #[serde(default)]
+    pub is_inherited: bool,
 }
 
 impl Status {
@@ -84,6 +87,9 @@ pub struct Mirror {
     pub(crate) plan: Option<Plan>,
     /// Rises when the job is dropped, so that a step that is under way comes to nothing.
     pub(crate) epoch: u64,
+    /// What the catalog answered to its last order, once it has been told of one.
+    #[serde(default)]
+    generation: Option<u64>,
     is_stepping: bool,
     job: Option<Job>,
     began_ms: u64,
@@ -174,13 +180,14 @@ impl Mirror {
     pub(crate) fn note_success(&mut self, cx: &Context, number: u64, begun: u64) {
         (self.success, self.succeeded) = (Some((cx.now_ms(), number)), begun);
         (self.error, self.faults) = (None, 0);
-        self.plan.iter_mut().for_each(|it| it.settings = Settings::default());
     }
 
-    /// Adds what all its commits say. A retirement between two of them changes no access.
+    /// Adds what all its commits say.
     pub(crate) fn sign(&self, commit: Commit) -> Commit {
-        let settings = self.plan.as_ref().map(|it| it.settings).unwrap_or_default();
-        Commit { settings, is_mirrored: true, keeps_access: self.success.is_some(), ..commit }
+        let is_partial = self.fetches_on_miss();
+        let spares_others = is_partial && self.plan.as_ref().is_some_and(|it| it.keep.is_none());
+        let generation = self.generation.unwrap_or(0);
+        Commit { is_mirrored: true, generation, is_partial, spares_others, ..commit }
     }
 
     fn on_fault(&mut self, cx: &mut Context, fault: Fault) -> Duration {
@@ -293,6 +300,11 @@ pub(crate) async fn open_draft(flow: Flow<'_, Mirror>) -> Result<(Draft, Option<
     Ok((draft, base))
 }
 
+/// Gives the generation for its commits. Answers come in the order in which the catalog was told.
+async fn tell_catalog(flow: Flow<'_, Mirror>, order: Mirroring) -> Result<u64> {
+    flow.call(Catalog::of(flow.name()).mirror(flow.name().into(), order)).await
+}
+
 async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
     let (draft, base) = open_draft(flow).await?;
     flow.step_with("begun", (draft, base, epoch), |me, cx, (draft, base, epoch)| {
@@ -340,7 +352,9 @@ impl Mirror {
             Ok(())
         })?;
         flow.call(Index::of_fabric().note(flow.name().into(), true)).await?;
-        flow.step_with("set", plan, |me, cx, plan| {
+        let generation = tell_catalog(flow, Mirroring::Add(plan.settings)).await?;
+        flow.step_with("set", (plan, generation), |me, cx, (plan, generation)| {
+            me.generation = Some(generation);
             let place = |it: &Plan| (it.source.url.clone(), it.source.endpoint.clone());
             if me.plan.as_ref().map(place) != Some(place(&plan)) {
                 me.drop_job(cx);
@@ -361,15 +375,21 @@ impl Mirror {
     }
 
     /// Ends the mirror. Its dataset stays.
-    pub fn remove(&mut self, cx: &mut Context) -> Result {
-        check_admin(cx)?;
-        ensure!(self.plan.take().is_some(), "there is no mirror called {}", cx.name());
-        self.drop_job(cx);
-        self.stock.reset(cx)?;
-        self.may_shrink = false;
-        cx.cancel_timer(NEXT);
-        cx.send(Index::of_fabric().note(cx.name().into(), false));
-        Ok(())
+    pub async fn remove(flow: Flow<'_, Self>) -> Result {
+        flow.step("check", |me, cx| {
+            check_admin(cx)?;
+            ensure!(me.plan.is_some(), "there is no mirror called {}", cx.name());
+            Ok(())
+        })?;
+        let generation = tell_catalog(flow, Mirroring::Remove).await?;
+        flow.step_with("end", generation, |me, cx, generation| {
+            (me.plan, me.generation, me.may_shrink) = (None, Some(generation), false);
+            me.drop_job(cx);
+            me.stock.reset(cx)?;
+            cx.cancel_timer(NEXT);
+            cx.send(Index::of_fabric().note(cx.name().into(), false));
+            Ok(())
+        })
     }
 
     /// Has it look at the origin now. That is done once [`Status::succeeded`] is above the answer.
@@ -406,6 +426,7 @@ impl Mirror {
             succeeded: self.succeeded,
             faults: self.faults,
             held: on_miss.map(|_| self.stock.held),
+            is_inherited: self.generation.unwrap_or(0) == 0,
         })
     }
 
@@ -438,6 +459,15 @@ impl Mirror {
     ) -> Result<Option<Stretch>> {
         check_admin(cx)?;
         stock::stretch(cx, &path, edition, at)
+    }
+
+    fn on_start(&mut self, cx: &mut Context) {
+        if let (Some(plan), None) = (&self.plan, self.generation) {
+            let (pending, is_partial) = (plan.settings, plan.on_miss.is_some());
+            let order = Mirroring::Inherited { pending, is_partial };
+            cx.send(Catalog::of(cx.name()).mirror(cx.name().into(), order));
+            self.generation = Some(0);
+        }
     }
 
     async fn poll(flow: Flow<'_, Self>) -> Result {

@@ -42,6 +42,8 @@ struct Query {
     quota: Option<u64>,
     #[serde(default)]
     allow_empty: bool,
+    #[serde(default)]
+    allow_shrink: bool,
     /// What the change is to rest on.
     revision: Option<u64>,
     /// Whether the archive is laid over the latest version. Only that takes the next two.
@@ -120,7 +122,7 @@ impl Terms<'_> {
         tree: impl Source,
     ) -> selvedge_dataset::Result<Reply> {
         let Terms { name, is_draft, key, options, query } = self;
-        let tree = tree.allow_empty(query.allow_empty);
+        let tree = tree.allow_empty(query.allow_empty).allow_shrink(query.allow_shrink);
         let edit =
             |key| Edit { delete: query.delete.clone(), base: query.base, key, ..Edit::default() };
         let version = match (query.merge, key) {
@@ -274,10 +276,18 @@ pub async fn set(
     head: &Parts,
     name: &str,
 ) -> Answer {
-    let query @ Query { keep: None, allow_empty: false, merge: false, revision, .. } =
-        Query::of(head)?
+    let query @ Query {
+        keep: None,
+        allow_empty: false,
+        allow_shrink: false,
+        merge: false,
+        revision,
+        ..
+    } = Query::of(head)?
     else {
-        return Err(Error::invalid("only a publication takes keep, merge or allow_empty"));
+        return Err(Error::invalid(
+            "only a publication takes keep, merge, allow_empty or allow_shrink",
+        ));
     };
     let settings = query.settings();
     if settings.is_public.is_none() && settings.quota.is_none() {

@@ -163,8 +163,20 @@ struct Terms {
     // journal/bugs/datasets/an-empty-tree-retired-everything.md.
     #[arg(long)]
     allow_empty: bool,
+    /// Let --keep retire versions that have much more than this one
+    // Lets a real removal through. Off, since a stray file in a bare mount point looks the same. Turn
+    // it on once you have looked at the tree. See
+    // journal/bugs/datasets/keep-retired-for-an-unsound-successor.md.
+    #[arg(long)]
+    allow_shrink: bool,
     #[command(flatten)]
     changes: Changes,
+}
+
+impl Terms {
+    fn allow<T: Source>(&self, tree: T) -> impl Source + use<T> {
+        tree.allow_empty(self.allow_empty).allow_shrink(self.allow_shrink)
+    }
 }
 
 impl From<Terms> for Options {
@@ -204,7 +216,7 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             fabric.run(async |session| publish(session, &name, &folder, terms).await)
         }
         Action::Commit { name, put, delete, base, terms, fabric } => {
-            let (puts, options) = (puts(&put)?.allow_empty(terms.allow_empty), terms.into());
+            let (puts, options) = (terms.allow(puts(&put)?), terms.into());
             let edit = Edit {
                 delete: delete.into_iter().map(OsString::into_vec).collect(),
                 base,
@@ -257,9 +269,10 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
         Action::Set { name, changes, fabric } => fabric.run(async |session| {
             let closes = changes.private;
             let dataset = session.client.datasets().set_and_describe(&name, changes.into()).await?;
+            let report = dataset.map_or(json!({ "name": name }), |it| json!(Described(&it)));
             match closes {
-                true => session.print_closed(json!(Described(&dataset)), String::new),
-                false => session.output.print(&Described(&dataset), String::new),
+                true => session.print_closed(report, String::new),
+                false => session.output.print(&report, String::new),
             }
         }),
         Action::Free { fabric } => fabric.run(async |session| {
@@ -302,7 +315,7 @@ async fn publish(session: &Session, name: &str, folder: &Path, terms: Terms) -> 
     let bar = output::progress(None);
     let shown = bar.clone();
     let progress = move |bytes| shown.set_position(bytes);
-    let source = OnDisk::open(folder, progress)?.allow_empty(terms.allow_empty);
+    let source = terms.allow(OnDisk::open(folder, progress)?);
     let version = session.client.datasets().publish(name, source, terms.into()).await;
     bar.finish_and_clear();
     print_version(session, name, &version?)

@@ -92,7 +92,10 @@ fn two_publishers_both_get_a_version_and_a_refused_one_gets_none() {
     let start = |folder: &str| {
         fs::create_dir(fabric.path(folder)).unwrap();
         fs::write(fabric.path(folder).join("name"), folder).unwrap();
-        fabric.command(&["dataset", "publish", "obs", folder, "--keep", "2"]).spawn().unwrap()
+        fabric
+            .command(&["dataset", "publish", "obs", folder, "--keep=2", "--allow-shrink"])
+            .spawn()
+            .unwrap()
     };
     for mut publisher in ["one", "other"].map(start) {
         assert!(publisher.wait().unwrap().success());

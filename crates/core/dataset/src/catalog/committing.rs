@@ -10,7 +10,8 @@ use super::freeing::audit;
 use super::records::{AUTHORS, DATASETS, PROVEN};
 use super::wholeness::{hint, note_whole};
 use super::{
-    Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, versions,
+    Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, succession,
+    versions,
 };
 use crate::audit::{Count, Fault, Scope};
 use crate::distinct::MOST_BYTES;
@@ -36,16 +37,18 @@ fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
     if let Some(receipt) = receipts::find(cx, &commit.draft.name, &receipts::key_of(commit))? {
         return receipt.answer(commit.sent(), commit.keep, commit.settings).map(Some);
     }
-    let version = versions::made_from(cx, &commit.draft)?;
-    let is_same = commit.edited.is_some() || version.is_none_or(|it| it.root == commit.root);
+    let Some(held) = versions::made_from(cx, &commit.draft)? else { return Ok(None) };
+    let is_same = held.version.root == commit.root
+        || commit.edited.is_some_and(|it| held.digest == Some(it.digest));
     ensure!(is_same, "that publication has ended with another tree");
-    Ok(version)
+    Ok(Some(held.version))
 }
 
 /// The latest version, if the commit would change nothing in it but times.
 fn unchanged(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
     let latest = versions::latest(cx, &commit.draft.name)?.map(|it| it.version);
-    Ok(latest.filter(|it| it.root == commit.root || Some(it.root.hash) == commit.same_as))
+    let is_same = |it: &Version| it.root == commit.root || Some(it.root.hash) == commit.same_as;
+    Ok(latest.filter(|it| is_same(it) && it.is_partial == commit.is_partial_after(latest)))
 }
 
 pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Version> {
@@ -121,7 +124,8 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
             false => {
                 // A count needs every page.
                 hint.iter_mut().for_each(|it| it.whole = None);
-                versions::last_retired(cx, &name, record.versions + 1, commit.keep)?
+                let [retired, spared] = succession::surplus(cx, &commit, record.versions + 1)?;
+                (retired.last().copied().unwrap_or(0), spared)
             }
         };
         Ok(Scope { name, after, last, carry: None, new: Some((root, pin)), hint, tagged })
@@ -185,10 +189,13 @@ impl Catalog {
             self.close_draft(cx, &commit.draft.name, commit.draft.id);
             return Ok(version);
         }
+        DATASETS.get(cx, &commit.draft.name)?.unwrap_or_default().check_generation(commit)?;
         self.check_parent(cx, commit)?;
         check_age(cx, commit.basis)?;
         ensure!(commit.root.totals.files > 0 || commit.allows_empty, "{EMPTY}");
-        if let Some(latest) = unchanged(cx, commit)? {
+        let unchanged = unchanged(cx, commit)?;
+        succession::check(cx, commit, unchanged.is_none())?;
+        if let Some(latest) = unchanged {
             let proof = proof_of(cx, &commit.draft, latest.root.hash)?;
             let proof = proof.filter(|it| it.0.new.is_some_and(|(_, pin)| pin == self.pin));
             let (_, count) = proof.ok_or(reject(UNPROVEN))?;

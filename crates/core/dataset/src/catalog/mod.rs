@@ -9,20 +9,23 @@ mod committing;
 mod counting;
 mod former;
 mod freeing;
+mod mirroring;
 mod receipts;
 mod records;
 mod rights;
 mod skips;
+mod succession;
 mod tags;
 mod versions;
 mod wholeness;
 
 pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
+pub use mirroring::Mirroring;
 pub use receipts::Receipt;
 pub use records::{Base, Commit, Dataset, Draft, Edited, Settings, Version};
 
-use crate::error::NOT_KEPT;
+use crate::error::{NO_DATASET, NOT_KEPT};
 use alloc::{format, string::String, vec::Vec};
 use former::Batch;
 use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, PROVEN, TAGS, VERSIONS};
@@ -116,7 +119,7 @@ impl Catalog {
         let is_resumed = CUT_SHORT.contains(cx, name) || DRAFTS.under(cx, name).next().is_some();
         let quota = DATASETS.get(cx, name)?.map_or(0, |it| it.quota);
         let pin = self.pin.ok_or(reject("the catalog has no pin"))?;
-        self.drafts += 1;
+        self.drafts = self.drafts.max(skips::last_skipped(cx)) + 1;
         let draft = Draft { name: name.clone(), id: self.drafts, pin, base, is_resumed, quota };
         self.extend(cx, draft.clone())?;
         Ok(draft)
@@ -274,14 +277,19 @@ impl Catalog {
         basis: Option<Basis>,
     ) -> Result {
         rights::require(cx, Right::Write, &name)?;
-        let record = DATASETS.get(cx, &name)?.filter(|it| it.versions > 0);
-        let mut record = record.ok_or(reject("there is no such dataset"))?;
+        let record = DATASETS.get(cx, &name)?.filter(|it| it.last > 0 || it.has_mirror);
+        let mut record = record.ok_or(reject(NO_DATASET))?;
         let before = (record.is_public, record.quota);
         record.apply(settings);
         match basis::check_age(cx, basis).and_then(|()| record.revise(cx, basis)) {
             Err(_) if before == (record.is_public, record.quota) => Ok(()),
             revised => revised.map(|()| DATASETS.insert(cx, &name, &record)),
         }
+    }
+
+    /// Takes a mirror's order, and gives the generation that its commits must have from now on.
+    pub fn mirror(&mut self, cx: &mut Context, name: String, order: Mirroring) -> Result<u64> {
+        mirroring::take(cx, name, order)
     }
 
     /// Gives a version a tag, which keeps it from being retired. With no version it removes the tag.

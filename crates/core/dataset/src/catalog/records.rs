@@ -56,6 +56,9 @@ pub struct Version {
     /// Who published it. Earlier releases recorded nobody.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub publisher: Option<Author>,
+    /// Whether it has only what has been fetched of an origin, so that no path is known to be absent.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_partial: bool,
 }
 
 impl Version {
@@ -171,9 +174,35 @@ pub struct Commit {
     /// Whether a mirror sends it.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub is_mirrored: bool,
-    /// Whether a dataset whose versions have all been retired is to be public again, if it was.
+    /// Says nothing. A commit that an earlier release has left under way may have it.
+    #[doc(hidden)]
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub keeps_access: bool,
+    /// What the catalog answered to that mirror's last [order](super::Mirroring).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u64,
+    /// How much of the latest version's files or bytes that mirror's tree may lack.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_shrink_percent: Option<u8>,
+    /// Makes a [partial](Version::is_partial) version. So does any edit of one.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_partial: bool,
+    /// Whether `keep` retires only the partial versions that the mirror has made.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub spares_others: bool,
+    /// Whether `keep` may retire versions that are much larger than all later ones.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub allows_shrink: bool,
+    /// The latest version before its tree was read from a disk, or 0. It retires no later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<u64>,
+    /// Whether any later one has it refused, since its sender can look at the tree again.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub looks_again: bool,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// What the commit of an [edit](crate::Datasets::edit) says of it.
@@ -210,7 +239,19 @@ impl Commit {
             edited: None,
             is_mirrored: false,
             keeps_access: false,
+            generation: 0,
+            max_shrink_percent: None,
+            is_partial: false,
+            spares_others: false,
+            allows_shrink: false,
+            seen: None,
+            looks_again: false,
         }
+    }
+
+    /// Whether its tree is partial, where this version is the `latest`.
+    pub(super) fn is_partial_after(&self, latest: Option<Version>) -> bool {
+        self.is_partial || self.edited.is_some() && latest.is_some_and(|it| it.is_partial)
     }
 
     /// What all tries of it have in common.
@@ -259,9 +300,17 @@ pub(super) struct Record {
     pub guessed_from: Option<u64>,
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub is_mirrored: bool,
-    /// Whether it was public when its only version was retired, and has had none since.
+    /// Whether an earlier release closed it when its only version was retired, until its mirror's next.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub was_public: bool,
+    /// Whether it has a mirror now, and how many [orders](super::Mirroring) its mirrors have had.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub has_mirror: bool,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u64,
+    /// The versions up to this one have had a successor that was allowed to be smaller.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub shrunk_through: u64,
 }
 
 impl Record {
@@ -304,4 +353,7 @@ pub(super) struct Held {
     pub draft: u64,
     /// The last draft that had begun when it was committed.
     pub drafts: u64,
+    /// What [stands for](Edited::digest) the edit that has made it. Earlier releases recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<Hash>,
 }

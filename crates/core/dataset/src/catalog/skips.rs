@@ -7,7 +7,7 @@ use selvedge_role::{Context, Result};
 /// A restore skips so many of a dataset's numbers and revisions with each view, and so thousands for each second.
 const NUMBERS_PER_VIEW: u64 = 1000;
 
-/// The highest number or revision that may have been given before the last restore, or 0.
+/// The highest number, revision or draft that may have been given before the last restore, or 0.
 pub(super) fn last_skipped(cx: &Context) -> u64 {
     cx.restored_in() * NUMBERS_PER_VIEW
 }

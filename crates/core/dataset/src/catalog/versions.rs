@@ -1,15 +1,13 @@
 //! Adds and removes versions, and guesses the space that they use.
 
-use super::records::{BY_PIN, DATASETS, Held, Record, TAGS, VERSIONS};
+use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
+use super::succession::{MOST_RETIRED, surplus};
 use super::{Catalog, Commit, Draft, Version, tags};
 use crate::dates::Times;
 use crate::distinct::MOST_BYTES;
-use alloc::{collections::BTreeSet, string::String, vec::Vec};
+use alloc::string::String;
 use selvedge_role::{Context, Entries, Rest, Result, ensure, reject};
 use selvedge_types::token::Author;
-
-/// The most versions that one commit retires, so that it fits a turn. Later commits do the rest.
-const MOST_RETIRED: u64 = 4096;
 
 /// How many versions are asked when one was published, if it says a time in the future.
 const WITNESSES: usize = 8;
@@ -30,37 +28,11 @@ fn first_after(cx: &Context, name: &str, number: u64) -> Result<Option<Held>> {
     Ok(later.next().transpose()?.map(|(_, held)| held))
 }
 
-/// The versions that `keep` retires of so many `versions`, from the oldest. It passes over tagged ones.
-fn surplus(cx: &Context, name: &str, versions: u64, keep: Option<u64>) -> Result<Vec<u64>> {
-    let older = versions.saturating_sub(keep.unwrap_or(u64::MAX));
-    let mut retired = Vec::new();
-    for entry in VERSIONS.under(cx, &String::from(name)).take(older as usize) {
-        let ((_, number), _) = entry?;
-        retired.extend(tags::first_of(cx, name, number)?.is_none().then_some(number));
-        if retired.len() as u64 == MOST_RETIRED {
-            break;
-        }
-    }
-    Ok(retired)
-}
-
-/// The newest version that `keep` retires of so many `versions`, or 0, and the older ones that stay.
-pub(super) fn last_retired(
-    cx: &Context,
-    name: &str,
-    versions: u64,
-    keep: Option<u64>,
-) -> Result<(u64, Vec<u64>)> {
-    let last = surplus(cx, name, versions, keep)?.pop().unwrap_or(0);
-    let tagged = TAGS.under(cx, &String::from(name)).map(|it| Ok(it?.1));
-    Ok((last, tagged.collect::<Result<BTreeSet<_>>>()?.range(..last).copied().collect()))
-}
-
 /// The kept version that `draft` became.
-pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Version>> {
+pub(super) fn made_from(cx: &Context, draft: &Draft) -> Result<Option<Held>> {
     for entry in newest_first(cx, &draft.name) {
         match entry?.1 {
-            held if held.draft == draft.id => return Ok(Some(held.version)),
+            held if held.draft == draft.id => return Ok(Some(held)),
             held if held.drafts < draft.id => break,
             _ => {}
         }
@@ -83,7 +55,7 @@ pub(super) fn not_ahead(cx: &Context, name: &str, mut version: Version) -> Resul
 
 impl Record {
     /// Takes a commit's basis and settings. Its version is counted already.
-    fn take_terms(&mut self, cx: &mut Context, commit: &Commit) -> Result {
+    fn take_terms(&mut self, cx: &mut Context, commit: &Commit, is_new: bool) -> Result {
         ensure!(commit.keep != Some(0), "keep at least 1 version");
         self.revise(cx, commit.basis)?;
         let leaves_some =
@@ -93,7 +65,10 @@ impl Record {
             "a publication retires at most {MOST_RETIRED} versions, and the rest would be public: \
              publish privately until few are left"
         );
-        self.is_public |= core::mem::take(&mut self.was_public) && commit.keeps_access;
+        self.was_public = false;
+        if commit.may_shrink() && !commit.spares_others {
+            self.shrunk_through = self.last.saturating_sub(u64::from(!is_new));
+        }
         self.is_mirrored |= commit.is_mirrored;
         self.apply(commit.settings);
         Ok(())
@@ -110,7 +85,8 @@ impl Catalog {
         let (Draft { name, pin, id, base, .. }, root) = (&commit.draft, commit.root);
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
         record.versions += 1;
-        record.take_terms(cx, commit)?;
+        record.take_terms(cx, commit, true)?;
+        let is_partial = commit.is_partial_after(latest(cx, name)?.map(|it| it.version));
         let added = commit.added.min(MOST_BYTES);
         self.recount(&mut record, 0, added);
 
@@ -128,6 +104,7 @@ impl Catalog {
             dates,
             fallbacks,
             publisher,
+            is_partial,
         };
         record.guess_from(number);
         record.date(
@@ -136,7 +113,14 @@ impl Catalog {
             published_ms,
         );
         let key = (name.clone(), version.number);
-        let held = Held { version, pin: *pin, draft: *id, drafts: self.drafts, rest: Rest::NONE };
+        let held = Held {
+            version,
+            pin: *pin,
+            draft: *id,
+            drafts: self.drafts,
+            digest: commit.edited.map(|it| it.digest),
+            rest: Rest::NONE,
+        };
         VERSIONS.insert(cx, &key, &held);
         BY_PIN.insert(cx, &(pin.0, key), &());
 
@@ -156,7 +140,7 @@ impl Catalog {
         latest: Version,
     ) -> Result<Version> {
         let mut record = DATASETS.get(cx, &commit.draft.name)?.unwrap_or_default();
-        record.take_terms(cx, commit)?;
+        record.take_terms(cx, commit, false)?;
         record.spent = record.spent.max(commit.draft.id);
         if commit.root != latest.root {
             // The pages with the new times.
@@ -168,7 +152,8 @@ impl Catalog {
     /// Retires what a commit does not keep, and stores the dataset's record.
     fn retire_surplus(&mut self, cx: &mut Context, commit: &Commit, mut record: Record) -> Result {
         let name = &commit.draft.name;
-        for number in surplus(cx, name, record.versions, commit.keep)? {
+        let [retired, _] = surplus(cx, commit, record.versions)?;
+        for number in retired {
             self.remove_version(cx, name, &mut record, number)?;
         }
         DATASETS.insert(cx, name, &record);
@@ -213,7 +198,7 @@ impl Catalog {
         }
         if record.versions == 0 {
             // Whoever uses the name next has not asked for that.
-            (record.was_public, record.spilt) = (core::mem::take(&mut record.is_public), 0);
+            (record.is_public, record.spilt) = (record.is_public && record.has_mirror, 0);
         }
         self.note_dead(cx, dead);
         self.doubt_count(cx, name, record, dead);

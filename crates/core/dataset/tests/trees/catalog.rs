@@ -473,7 +473,7 @@ fn a_setting_that_has_acted_is_described_though_the_fabric_then_fails() {
     let (fabric, settings) = (Memory::default(), Settings { is_public: Some(true), quota: None });
     fabric.publish("obs", &draw(1, 12), None).unwrap();
     let failing = selvedge_dataset::Datasets(LastCall(fabric.clone(), Default::default()));
-    let described = now(failing.set_and_describe("obs", settings)).unwrap();
+    let described = now(failing.set_and_describe("obs", settings)).unwrap().unwrap();
     assert!(described.is_public);
     assert_eq!(described, now(fabric.datasets().resolve("obs", None)).unwrap());
 }

@@ -219,3 +219,24 @@ fn a_quota_counts_a_tagged_version_and_not_those_that_go_behind_it() {
     assert!(publish(2, 15_000).unwrap_err().to_string().contains("quota is 15000"));
     (2..5).for_each(|seed| _ = publish(seed, 25_000).unwrap());
 }
+
+#[test]
+fn a_draft_from_before_a_restore_passes_for_no_later_one() {
+    let fabric = Memory::default();
+    let prepare = |path| {
+        let puts = files(Cuts::TINY, &tree(&[(path, "1")]));
+        now(fabric.datasets().prepare_edit("obs", puts, deleting(&[]), Options::default())).unwrap()
+    };
+    fabric.publish("obs", &tree(&[("first", "1")]), None).unwrap();
+    let backup = fabric.world().roles.clone();
+    let (old, change) = prepare("old");
+    fabric.world().roles = backup;
+    fabric.world().restored_in = 7;
+    let (new, other) = prepare("new");
+    let mut forged = old.clone();
+    forged.draft.id = new.draft.id;
+    now(fabric.datasets().commit_edit(new, &other)).unwrap();
+    assert!(now(fabric.datasets().commit_edit(forged, &change)).is_err());
+    now(fabric.datasets().commit_edit(old, &change)).unwrap();
+    assert_eq!(fabric.read("obs").unwrap(), tree(&[("first", "1"), ("new", "1"), ("old", "1")]));
+}

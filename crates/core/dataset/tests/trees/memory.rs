@@ -4,7 +4,7 @@ use futures_util::FutureExt;
 use selvedge_dataset::{
     Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Source, Version,
 };
-use selvedge_role::{Effect, Env, Input, Machine, Registry, State, Turn, outbox, reject};
+use selvedge_role::{Call, Effect, Env, Input, Machine, Registry, State, Turn, outbox, reject};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{
@@ -46,6 +46,7 @@ pub struct World {
     /// The holder meets whatever a test takes from `chunks`, by how many it should have.
     pub mishaps: u64,
     held: usize,
+    messages: u64,
     /// Each call has a new owner, who begins before the change's basis is read.
     has_given_basis: bool,
     generation: Generation,
@@ -215,6 +216,18 @@ impl World {
         };
         self.turn(role, Input::Finished { effect: number, result });
         true
+    }
+
+    /// Has the mirror of `obs` send a message, and does all that follows at once.
+    pub fn as_mirror<T>(&mut self, call: Call<T>) {
+        self.messages += 1;
+        let (role, to) =
+            (RoleId::new("dataset-mirror", "obs").unwrap(), call.into_invocation().unwrap());
+        let from = Fence { role, generation: Generation(1) };
+        let id = &CallId::Message { from, seq: self.messages, backlog: 0 };
+        self.turn(&to.role, Input::Start);
+        self.turn(&to.role, Input::Call { id, method: &to.method, args: &to.args });
+        while self.perform(&to.role) {}
     }
 
     fn change_owners(&mut self) {
