@@ -93,17 +93,16 @@ class Datasets:
         """
         terms = {"keep": keep, "public": public, "quota": quota, "allow_empty": allow_empty or None}
         path = _changing(name, "/draft", **terms, allow_shrink=allow_shrink or None)
-        tries, deadline = 0, None
+        left = READINGS
         while True:
-            tries += 1
-            draft = self._draft(path, tree)
-            # Another's version may be of this folder at a later time, so it is read again.
-            draft["commit"]["looks_again"] = tries < READINGS and not isinstance(tree, Mapping)
+            draft, left = self._draft(path, tree), left - 1
+            # A version that has come since a folder was read may have that folder as it is now.
+            is_folder = not isinstance(tree, Mapping)
+            draft["commit"] |= {"looks_again": left > 0} if is_folder else {"seen": None}
             try:
                 return self._commit(name, draft)
             except RequestError as error:
-                deadline = deadline or time.monotonic() + self._transport.patience
-                if error.code != "conflict" or (tries >= READINGS and time.monotonic() >= deadline):
+                if error.code != "conflict" or not left:
                     raise
 
     def commit(

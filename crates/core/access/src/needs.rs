@@ -14,7 +14,7 @@ const CATALOG: &str = "dataset-catalog";
 const CATALOGS: u8 = 16;
 
 /// The catalog's methods that check a named token's right to the dataset, or that concern none.
-const CATALOG_METHODS: [&str; 19] = [
+const CATALOG_METHODS: [&str; 18] = [
     "abandon",
     "basis",
     "begin",
@@ -33,7 +33,6 @@ const CATALOG_METHODS: [&str; 19] = [
     "tag",
     "tags",
     "versions",
-    "vouches",
 ];
 
 pub(crate) fn is_catalog(role: &RoleId) -> bool {

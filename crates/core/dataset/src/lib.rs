@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
-//! | `publish`, `sieve`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
+//! | `publish`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
 //! | `edit`, `graft` | Making a version by changing some files of the latest |
 //! | `read`, `decoded` | Looking up, listing and reading |
 //! | `links` | The same with links followed, for HTTP and S3 |
@@ -44,7 +44,6 @@ mod publish;
 mod read;
 mod served;
 mod shortcut;
-mod sieve;
 mod store;
 mod survey;
 mod tree;

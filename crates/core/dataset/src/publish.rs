@@ -1,7 +1,7 @@
 //! Stores what a new version adds, and commits it.
 //!
-//! It asks the holders about each chunk that it does not send, unless the catalog vouches for the
-//! base and that has the chunk. The commit's audit takes its word for nothing.
+//! It asks the holders about each chunk that it does not send, which has them read it, and so mends
+//! whatever the base has lost. The commit's audit takes its word for nothing.
 
 use crate::catalog::{Commit, Draft, LEASE, Receipt, TRY_AGAIN};
 use crate::page::{Page, join};
@@ -39,8 +39,6 @@ pub trait Source {
     const ASKED: usize = 512;
     /// The most chunks that are being sent.
     const SENT: usize = 128;
-    /// How many bytes may wait to be compared with the last version.
-    const HELD: usize = 32 << 20;
     /// Whether its files have times that are worth comparing with the last version's.
     const IS_DATED: bool = false;
 
@@ -97,7 +95,6 @@ pub struct Allowing<T> {
 impl<T: Source> Source for Allowing<T> {
     const ASKED: usize = T::ASKED;
     const SENT: usize = T::SENT;
-    const HELD: usize = T::HELD;
     const IS_DATED: bool = T::IS_DATED;
 
     fn build(self) -> impl Stream<Item = Result<Built>> {
@@ -133,13 +130,12 @@ pub struct Unsent {
     pub(crate) bytes: Bytes,
     pub(crate) path: Vec<u8>,
     pub(crate) is_piece: bool,
-    pub(crate) is_in_base: bool,
 }
 
 impl From<Chunk<'_>> for Built {
     fn from(Chunk { hash, bytes, path, offset }: Chunk) -> Built {
         let (bytes, path) = (Bytes::copy_from_slice(bytes), path.into());
-        Built::Chunk(Unsent { hash, bytes, path, is_piece: offset.is_some(), is_in_base: false })
+        Built::Chunk(Unsent { hash, bytes, path, is_piece: offset.is_some() })
     }
 }
 
@@ -351,8 +347,6 @@ impl<S: Store> Datasets<S> {
         let (mut survey, mut found) = (Survey::default(), 0);
         let mut newest_time = None;
         let built = pin!(source.build());
-        let whole = self.0.whole_base(draft).await;
-        let built = crate::sieve::sift(self.0.clone(), whole, built, T::HELD);
         let questions = built.try_filter_map(|built| {
             if recent.len() == RECENT {
                 recent.clear();
@@ -421,9 +415,8 @@ impl<S: Store> Datasets<S> {
                 newest_time = files.map(|it| it.modified.seconds).max();
             }
         }
-        let is_kept = chunk.is_in_base
-            || (draft.base.is_some() || draft.is_resumed)
-                && self.0.keep(draft.pin, chunk.hash).await.map_err(|it| chunk.blame(it))?;
+        let is_kept = (draft.base.is_some() || draft.is_resumed)
+            && self.0.keep(draft.pin, chunk.hash).await.map_err(|it| chunk.blame(it))?;
         Ok((chunk, is_kept, newest_time))
     }
 

@@ -1,6 +1,5 @@
 //! What datasets need of a fabric.
 
-use crate::catalog::Draft;
 use crate::{Basis, Catalog, Dataset, Decoded, Result, Version};
 use alloc::{boxed::Box, string::ToString};
 use selvedge_role::{Call, Flow, Kept, Role, Stored};
@@ -40,10 +39,6 @@ pub trait Store: Clone {
         version: Option<u64>,
     ) -> impl Future<Output = Result<Option<Dataset>>> {
         self.call(Catalog::of(name).resolve(name.into(), version))
-    }
-    /// The root of a draft's base, if the holders need not be asked about its chunks.
-    fn whole_base(&self, _draft: &Draft) -> impl Future<Output = Option<Hash>> {
-        async { None }
     }
     /// See [`Fabric::recall`].
     fn recalled(&self, _hash: &Hash) -> Option<Decoded> {
@@ -167,12 +162,6 @@ impl<F: Fabric> Store for F {
             Some(found) => found,
             None => Box::pin(self.call(Catalog::of(name).resolve(name.into(), version))).await,
         }
-    }
-
-    async fn whole_base(&self, draft: &Draft) -> Option<Hash> {
-        let base = draft.base?;
-        let vouches = self.call(Catalog::of(&draft.name).vouches(draft.clone())).await;
-        (vouches == Ok(true)).then_some(base.root)
     }
 
     fn recalled(&self, hash: &Hash) -> Option<Decoded> {

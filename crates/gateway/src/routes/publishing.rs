@@ -99,7 +99,6 @@ impl Source for Archive {
     const IS_DATED: bool = true;
     const ASKED: usize = 16;
     const SENT: usize = 32;
-    const HELD: usize = 4 << 20;
 
     fn build(mut self) -> impl Stream<Item = Step> {
         stream::poll_fn(move |cx| self.0.poll_recv(cx))

@@ -1,11 +1,12 @@
-//! Winds up a walk that the fourth release has left in a catalog's state.
+//! Winds up the walks and calls that earlier releases have left in a catalog's state.
 //!
 //! Its calls must do again what their journals record, and then end. Nothing waits for them.
 
-use super::Catalog;
-use super::freeing::make_pin;
+use super::freeing::{audit, make_pin};
+use super::{Catalog, Draft};
+use crate::audit::Scope;
 use alloc::vec::Vec;
-use selvedge_role::{Context, Flow, Kept, Map, Result, stored};
+use selvedge_role::{Context, Flow, Kept, Map, Result, reject, stored};
 use selvedge_types::{Hash, PinId};
 
 /// That walk's stack, and the pages that it had opened.
@@ -60,6 +61,12 @@ pub(super) async fn carry(
         read.await?;
     }
     Ok(())
+}
+
+pub(super) async fn vouches(flow: Flow<'_, Catalog>, draft: Draft) -> Result<bool> {
+    let scope: Scope =
+        flow.step_with("scope", draft, |_, _, _| Err(reject("nothing asks that")))?;
+    audit(flow, &scope).await.map(|_| false)
 }
 
 /// Says whether there was anything to forget.

@@ -232,11 +232,6 @@ impl Catalog {
         committing::commit(flow, commit).await
     }
 
-    /// Whether the holders are known to have all of a draft's base under its pin.
-    pub async fn vouches(flow: Flow<'_, Self>, draft: Draft) -> Result<bool> {
-        wholeness::vouches(flow, draft).await
-    }
-
     /// Whether a commit of this draft is still asking the holders.
     pub fn is_committing(&self, cx: &Context, name: String, id: u64) -> Result<bool> {
         rights::require(cx, Right::Write, &name)?;
@@ -436,6 +431,10 @@ impl Catalog {
 
     async fn advance(flow: Flow<'_, Self>) -> Result {
         freeing::advance(flow).await
+    }
+
+    async fn vouches(flow: Flow<'_, Self>, draft: Draft) -> Result<bool> {
+        former::vouches(flow, draft).await
     }
 
     async fn step(flow: Flow<'_, Self>) -> Result {

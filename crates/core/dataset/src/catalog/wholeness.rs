@@ -1,12 +1,10 @@
 //! Which version of a dataset is known to be whole, so that the next need be checked only where it differs.
 
-use super::freeing::audit;
 use super::records::{DATASETS, VERSIONS};
-use super::{Catalog, Draft};
-use crate::audit::{Count, Scope};
+use crate::audit::Count;
 use crate::shortcut::{FEW, Hint, Whole};
 use alloc::string::String;
-use selvedge_role::{Context, Flow, Result};
+use selvedge_role::{Context, Result};
 use selvedge_types::PinId;
 
 /// What to tell an audit that is to find a tree of so many `chunks` whole under `pin`.
@@ -41,28 +39,4 @@ pub(super) fn note_whole(
         DATASETS.insert(cx, name, &record);
     }
     Ok(())
-}
-
-/// Whether an audit would pass over all that the draft's base has, if it began now.
-pub(super) async fn vouches(flow: Flow<'_, Catalog>, draft: Draft) -> Result<bool> {
-    let scope = flow.step_with("scope", draft, |_, cx, Draft { name, pin, base, .. }| {
-        super::rights::require(cx, selvedge_types::token::Right::Write, &name)?;
-        let number = base.map_or(0, |it| it.number);
-        let held = VERSIONS.get(cx, &(name.clone(), number))?;
-        let hint = hint(cx, &name, held.map_or(0, |it| it.version.root.totals.chunks), Some(pin))?;
-        let hint = hint.filter(|it| it.whole.is_some_and(|whole| whole.number == number));
-        Ok(Scope {
-            name,
-            after: 0,
-            last: 0,
-            carry: None,
-            new: None,
-            hint,
-            tagged: Default::default(),
-        })
-    })?;
-    // An audit that would ask nobody is refused.
-    Ok(scope.hint.is_some()
-        && matches!(audit(flow, &scope).await,
-            Ok(Ok(Count { witnessed: Some(it), .. })) if it.beside.is_some()))
 }

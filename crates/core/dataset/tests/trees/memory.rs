@@ -45,6 +45,8 @@ pub struct World {
     pub audited: u64,
     /// The holder meets whatever a test takes from `chunks`, by how many it should have.
     pub mishaps: u64,
+    /// Chunks that are found to be bad at the next request for them.
+    pub rotten: BTreeSet<Hash>,
     held: usize,
     messages: u64,
     /// Each call has a new owner, who begins before the change's basis is read.
@@ -258,6 +260,12 @@ impl World {
     fn execute(&mut self, operation: Operation) -> Outcome {
         (self.requests, self.serial) = (self.requests + 1, self.serial + 1);
         self.keeps += u64::from(matches!(operation, Operation::Keep { .. }));
+        if let Operation::Get(hash) | Operation::GetHeld(hash) | Operation::Keep { hash, .. } =
+            &operation
+            && self.rotten.remove(hash)
+        {
+            self.chunks.remove(hash);
+        }
         match operation {
             Operation::Get(hash) | Operation::GetHeld(hash) => self.get(hash),
             Operation::Keep { hash, pin, .. } => self.keep(pin, hash),

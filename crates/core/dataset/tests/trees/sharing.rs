@@ -28,7 +28,6 @@ fn a_few_bytes_inserted_or_a_folder_renamed_cost_little() {
     assert!(cost(&tree).0 > 2000);
     tree.get_mut(&b"large"[..]).unwrap().splice(1000..1000, *b"eighteen new bytes");
     let (requests, bytes) = cost(&tree);
-    let requests = requests + fabric.world().keeps;
     assert!(requests < 24 && bytes < 500_000, "{requests} requests, {bytes} bytes");
     let rename =
         |path: Vec<u8>| String::from_utf8(path).unwrap().replace("raw/", "old/2026/").into();
@@ -79,14 +78,17 @@ fn a_tree_that_is_built_path_by_path_is_the_same_however_large() {
     }
 }
 
-/// Publishes, and gives how many requests that takes, with the count that may follow.
+/// Publishes, and gives how many requests that takes with the count that may follow, beyond the
+/// publisher's one question about each chunk.
 fn requests_for(fabric: &Memory, tree: &Contents, options: Options) -> u64 {
     let all = || {
         let world = fabric.world();
-        world.requests + world.audited
+        world.requests + world.audited - world.keeps
     };
-    let before = all();
+    let (before, keeps) = (all(), fabric.world().keeps);
     now(fabric.datasets().publish("obs", files(Cuts::STANDARD, tree), options)).unwrap();
+    let asked = fabric.world().keeps - keeps;
+    assert!(asked <= fabric.stored().len() as u64);
     fabric.world().pass(1);
     all() - before
 }
@@ -104,7 +106,7 @@ fn the_requests_for_a_version_follow_its_change_whatever_is_kept() {
         let (fabric, mut tree) = (Memory::default(), large_tree());
         let options = Options { keep, settings: Settings { quota: Some(quota), is_public: None } };
         assert!(requests_for(&fabric, &tree, options) > 10_000);
-        assert!(requests_for(&fabric, &tree, options) < 50, "it asked about every chunk");
+        assert!(requests_for(&fabric, &tree, options) < 50, "the audit asked about every chunk");
         for path in ["flat/7000", "d/7/11007", "large", "new/er"] {
             tree.entry(path.into()).or_default().splice(..0, *b"new");
             let requests = requests_for(&fabric, &tree, options);
@@ -169,4 +171,15 @@ fn a_file_that_looks_like_a_page_vouches_for_nothing_that_it_names() {
     tree.insert(b"inner/f".into(), noise(1, 200));
     fabric.publish("obs", &tree, None).unwrap();
     assert_eq!(fabric.read("obs").unwrap(), tree);
+}
+
+#[test]
+fn a_publication_mends_a_hole_that_no_holder_has_met() {
+    let (fabric, mut tree) = (Memory::default(), draw(1, 200));
+    tree.insert(b"rots".into(), noise(9, 200));
+    fabric.publish("obs", &tree, None).unwrap();
+    fabric.world().rotten.insert(selvedge_types::Hash::of(&noise(9, 200)));
+    tree.insert(b"new".into(), noise(8, 200));
+    fabric.publish("obs", &tree, Some(1)).unwrap();
+    assert!(fabric.read("obs").unwrap() == tree);
 }

@@ -138,8 +138,6 @@ fn a_commit_asks_only_about_its_change_until_a_peer_has_had_a_mishap() {
         assert!(commit_files(&mut fabric, 100, 101).unwrap() < 20);
         fabric.wait(5);
         let draft = call(&mut fabric, Catalog::of("obs").begin("obs".into()));
-        let vouches = |it: &mut Fabric| call(it, Catalog::of("obs").vouches(draft.clone()));
-        assert!(vouches(&mut fabric));
         mishap(&mut fabric);
         if number == 2 {
             let root = call(&mut fabric, Catalog::of("obs").resolve("obs".into(), None));
@@ -148,7 +146,6 @@ fn a_commit_asks_only_about_its_change_until_a_peer_has_had_a_mishap() {
             assert!(Call::<Version>::decode_outcome(made).is_err());
             continue;
         }
-        assert!(!vouches(&mut fabric), "mishap {number}");
         let asked = commit_files(&mut fabric, 101, 102);
         assert!(
             if number == 3 { asked > Some(200) } else { asked.is_none() },
