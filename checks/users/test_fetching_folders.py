@@ -34,7 +34,7 @@ class Mirror:
     added: tuple[str, ...] = (".selvedge-fetched",)
 
     def publish(self, tree: Mapping[str, bytes] | Path, keep: int = 1) -> None:
-        Client.local(self.fabric.folder).datasets.publish("obs", tree, keep=keep)
+        Client.local(self.fabric.folder).datasets.publish("obs", tree, keep=keep, allow_shrink=True)
 
     def words(self, *flags: str, path: str = "") -> list[str]:
         fetch = [PROGRAM, "dataset", "fetch", f"obs{path}", f"{self.copy}{path}"]

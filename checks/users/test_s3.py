@@ -261,7 +261,7 @@ def test_no_copy_of_latest_can_span_a_publication(endpoint: str, s3: Any) -> Non
 def test_no_walk_of_s3fs_takes_a_refusal_for_an_empty_folder(fabric: Fabric, endpoint: str) -> None:
     s3 = import_module("s3fs").S3FileSystem(anon=True, endpoint_url=endpoint)
     assert list(s3.walk("obs/1/a")) == [("obs/1/a", [], ["naïve +%20&<b>?.txt"])]
-    selvedge(fabric, "publish", "obs", "tree/a", "--keep=1")
+    selvedge(fabric, "publish", "obs", "tree/a", "--keep=1", "--allow-shrink")
     s3.invalidate_cache()
     newest = "s3://obs/2/"
     for path, why in [("latest", newest), ("latest/a", newest), ("1", "retired"), ("3", "no such")]:
