@@ -5,7 +5,6 @@
 
 use crate::durable::sync_name;
 use crate::folder::write_synced;
-use crate::notes::names_in;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,8 +24,10 @@ struct Record {
 }
 
 fn lengths(folder: &Path) -> io::Result<BTreeMap<String, u64>> {
-    let names = names_in(folder)?.into_iter();
-    let state = names.filter(|name| STATE.iter().any(|prefix| name.starts_with(prefix)));
+    let name_of = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
+    let names: Vec<String> = fs::read_dir(folder)?.map(name_of).collect::<io::Result<_>>()?;
+    let state =
+        names.into_iter().filter(|name| STATE.iter().any(|prefix| name.starts_with(prefix)));
     state.map(|name| fs::metadata(folder.join(&name)).map(|it| (name, it.len()))).collect()
 }
 

@@ -5,7 +5,6 @@
 //! Reads that the page cache can't answer have threads of their own, and so do probes of the disk.
 
 mod backup_record;
-mod belonging;
 mod boot_record;
 mod build;
 mod disk;
@@ -14,7 +13,6 @@ mod folder;
 mod host;
 mod marks;
 mod memory;
-mod notes;
 mod records;
 mod restored;
 mod vacated;

@@ -32,6 +32,7 @@ struct Head {
     origin: Option<(Incarnation, ViewVersion)>,
     /// The bookmark's.
     follows: Option<Incarnation>,
+    unbroken_since: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ struct Digest {
 pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
     let (head, rest) = bytes.split_at_checked(HEAD_BYTES)?;
     let (checksum, head) = head.split_at(CHECKSUM_BYTES);
-    let Head { format, mut bookmark, ends, contents: digest, origin, follows } =
+    let Head { format, mut bookmark, ends, contents: digest, origin, follows, unbroken_since } =
         postcard::from_bytes(head).ok()?;
     let contents = rest.get(..digest.len as usize)?;
     if format != format_of(origin)
@@ -59,7 +60,7 @@ pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
         (unsure, postcard::from_bytes(rest).unwrap_or_default());
     let seen;
     (bookmark.heir_of, seen) = origin.unzip();
-    bookmark.follows = follows;
+    (bookmark.follows, bookmark.unbroken_since) = (follows, unbroken_since);
     Some((bookmark, Remembered { ends, contents, seen }))
 }
 
@@ -121,8 +122,9 @@ impl BootRecord {
             }
             _ => contents(),
         };
-        let (format, follows) = (format_of(origin), bookmark.follows);
-        let head = self.written.insert(Head { format, bookmark, ends, contents, origin, follows });
+        let (format, Bookmark { follows, unbroken_since, .. }) = (format_of(origin), bookmark);
+        let head = Head { format, bookmark, ends, contents, origin, follows, unbroken_since };
+        let head = self.written.insert(head);
         let mut bytes = [0; HEAD_BYTES];
         let (checksum, fields) = bytes.split_at_mut(CHECKSUM_BYTES);
         postcard::to_slice(head, fields).expect("a head has room for the largest numbers");

@@ -5,7 +5,6 @@ use alloc::collections::VecDeque;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::{Area, DiskOp, DiskTag};
 use selvedge_types::{Cx, SmolStr, Time};
-use smol_str::format_smolstr;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Why an operation was started. Only removals overlap with their own kind.
@@ -178,8 +177,7 @@ impl Files {
     /// Reads the file that replay has come to, or the folder before that.
     pub fn read(&self, cx: &mut Cx) {
         let Some(number) = self.reading else {
-            let prefix = format_smolstr!("{}-", self.prefix);
-            return self.ask(cx, Job::List, DiskOp::List { prefix });
+            return self.ask(cx, Job::List, DiskOp::List { prefix: self.prefix.clone() });
         };
         let len = u32::try_from(self.sizes[&File::Log(number)]).unwrap_or(u32::MAX);
         self.ask(cx, Job::Read, DiskOp::Read { file: self.reading().1, offset: 0, len });

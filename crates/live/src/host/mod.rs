@@ -6,7 +6,6 @@ mod round;
 mod switch;
 
 use crate::backup_record::BackupRecord;
-use crate::belonging::Belonging;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
@@ -110,7 +109,6 @@ pub struct Host {
     disk: Disk,
     boot_record: BootRecord,
     restored: Option<Mark>,
-    belonging: Belonging,
     backup_record: BackupRecord,
     logbook: Logbook,
     listen: SocketAddr,
@@ -148,7 +146,6 @@ pub fn start(settings: Settings) -> Result<Running> {
         if mark == 0 { format!("{fabric}/{name}") } else { format!("{fabric}/{name}/{mark}") };
     let peer = selvedge_types::Hash::of(peer.as_bytes());
     let (boot_record, recorded) = BootRecord::open(folder.path(), peer);
-    let belonging = Belonging::find(folder.path()).context("can't list the data folder")?;
     let mut disk = Disk::start(folder).context("can't start the disk threads")?;
     if settings.spinning_disk {
         disk.spin();
@@ -206,7 +203,6 @@ pub fn start(settings: Settings) -> Result<Running> {
         disk,
         boot_record,
         restored,
-        belonging,
         backup_record,
         logbook,
         listen: settings.listen,
@@ -215,9 +211,6 @@ pub fn start(settings: Settings) -> Result<Running> {
     };
     if let Some(stage) = host.restored.as_ref().and_then(Mark::stage) {
         host.handle(Input::Restored { stage, mark, backup });
-    }
-    if let Some(history) = host.belonging.history() {
-        host.handle(Input::HasDataOf(history));
     }
     host.read_faults()?;
     for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {

@@ -226,9 +226,6 @@ impl EventLoop {
         if let Some(result) = self.host.backup_record.follow(backup, is_changing) {
             self.host.handle(Input::BackupRecorded(result));
         }
-        if self.host.peer.is_listed() {
-            self.host.belonging.follow(Some(self.host.peer.history()));
-        }
         let Host {
             peer,
             out,

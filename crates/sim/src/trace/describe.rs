@@ -154,7 +154,6 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Seeds(_) => "new seeds".into(),
         Input::FirstJoiner(name) => format!("credentials that let {name} join"),
         Input::Restored { .. } => "a restored folder".into(),
-        Input::HasDataOf(history) => format!("a folder of {history}"),
     }
 }
 

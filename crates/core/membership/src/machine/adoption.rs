@@ -95,6 +95,9 @@ impl Membership {
         let was_stuck = self.missing_voters(cx.now).next().is_some();
         self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view, was_stuck);
         let me = self.me();
+        if me.is_some() {
+            self.view_log.on_listed();
+        }
         let was_absent = view.shows_absence(me, self.version());
         if was_absent {
             self.waking.on_absence(cx.now);

@@ -48,9 +48,9 @@ impl Membership {
         self.view_log.lineage.offer(mark, backup.map_or(Source::Archive, Source::Backup));
     }
 
-    /// Takes word, right after the boot, of the history that the folder's data belongs to.
-    pub fn has_data_of(&mut self, history: History) {
-        self.view_log.lineage.of_data = Some(history);
+    /// Whether the folder has recorded its history twice, so that slots may write to it.
+    pub fn is_marked(&self) -> bool {
+        self.view_log.is_marked()
     }
 
     /// Whether it has yet to hear where the folder's data ends.
@@ -125,7 +125,7 @@ impl Membership {
 
     /// Whether the folder has neither views nor data, and so may join any history.
     pub(super) fn is_unbound(&self) -> bool {
-        self.view.is_none() && (self.view_log.lineage.of_data.is_none() || !self.view_log.is_open())
+        self.view.is_none() && !self.view_log.lineage.has_data
     }
 
     /// Whether the word of a peer of `history` counts here.

@@ -420,8 +420,7 @@ impl Membership {
         if self.is_halted {
             return;
         }
-        self.view_log.on_disk(cx, done);
-        match self.view_log.poll(cx, &*self.views) {
+        match self.view_log.on_disk(cx, done).and_then(|()| self.view_log.poll(cx, &*self.views)) {
             Ok(Some(recovered)) => self.on_recovered(cx, recovered),
             Ok(None) => {}
             Err(cause) => return self.halt(cx, cause),
@@ -456,7 +455,7 @@ impl Membership {
         while self.work_at <= cx.now && !self.is_halted {
             self.work(cx);
         }
-        self.view_log.journal.flush(cx);
+        self.view_log.flush(cx);
         self.waking.on_sleep(self.deadline().max(cx.now));
     }
 
@@ -466,7 +465,7 @@ impl Membership {
             return Time::NEVER;
         }
         let parts = self.detector.deadline().min(self.follower.deadline());
-        parts.min(self.view_log.journal.deadline()).min(self.work_at)
+        parts.min(self.view_log.deadline()).min(self.work_at)
     }
 
     /// See [`Detector::looks_from`].

@@ -246,7 +246,8 @@ impl Membership {
     fn is_borrowing(&self) -> bool {
         let member = self.view.as_ref().and_then(|view| self.presence.member(view));
         let is_unused = |first| member.is_none_or(|it| it.admitted <= first);
-        !self.presence.was_admitted && self.view_log.lineage.borrowed.is_some_and(is_unused)
+        let lineage = &self.view_log.lineage;
+        !self.presence.was_admitted && !lineage.has_data && lineage.borrowed.is_some_and(is_unused)
     }
 
     pub(super) fn has_grown(&self) -> bool {

@@ -22,9 +22,9 @@ pub(crate) struct Lineage {
     /// The mark that this start was given, and the backup that it names.
     #[serde(skip)]
     offered: Option<(u64, Source)>,
-    /// That of the folder's data, if it has any.
+    /// Whether the start has found data, which binds the folder to that history.
     #[serde(skip)]
-    pub of_data: Option<History>,
+    pub has_data: bool,
     /// Where that data ended at the start, once it has been read.
     #[serde(skip)]
     pub reach: Option<Reach>,
@@ -59,16 +59,20 @@ impl Lineage {
     }
 
     pub(super) fn replay(&mut self, stored: Lineage) {
-        *self = Lineage { offered: self.offered, of_data: self.of_data, ..stored };
+        *self = Lineage { offered: self.offered, ..stored };
+    }
+
+    pub(super) fn is_offered(&self) -> bool {
+        self.offered.is_some()
+    }
+
+    /// Has the mark of a restore count anew, since the views that took it up are gone.
+    pub(super) fn forget_restore(&mut self) {
+        (self.mark, self.backed_up) = (0, ViewVersion(0));
     }
 
     /// Takes the view that the folder has turned out to hold. Says whether a history begins.
     pub(super) fn begin(&mut self, view: Option<&View>) -> bool {
-        self.shunned = core::mem::take(&mut self.is_given_up).then_some(self.history);
-        self.of_data = self.of_data.filter(|_| self.shunned.is_none());
-        // A crash may have cut off the snapshot that followed the record.
-        self.history =
-            view.map_or(self.of_data.unwrap_or_default(), |view| self.history.at(view.version()));
         let new = self.offered.filter(|&(mark, _)| ![0, self.mark].contains(&mark));
         if let Some((mark, source)) = new {
             (self.history, self.mark) = (self.history.pending(source), mark);

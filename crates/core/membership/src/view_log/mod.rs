@@ -1,8 +1,10 @@
 //! What a peer keeps on disk about its identity, its view and its votes.
 
+mod history_mark;
 mod lineage;
 mod record;
 mod start_marks;
+mod verdict;
 
 pub(crate) use record::Token;
 pub use record::founding_files;
@@ -10,16 +12,18 @@ pub use record::founding_files;
 use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
+use history_mark::{HistoryMark, Mark};
 use lineage::Lineage;
 use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone, DiskError};
 use selvedge_types::{
-    Bytes, Cx, FabricId, Hash, History, Incarnation, SmolStr, TrustLevel, ViewVersion,
+    Bytes, Cx, FabricId, Hash, History, Incarnation, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{ApplyError, Clocks, Member, View, Views};
 use serde::{Deserialize, Serialize};
 use start_marks::StartMarks;
+use verdict::{Evidence, Facts, Files, Verdict, judge};
 
 /// A process that fails this often without being admitted finds its disk taken for an old one.
 const STARTS_KEPT: usize = 1024;
@@ -44,6 +48,9 @@ pub struct Bookmark {
     /// The start before `by`, until that is on disk itself.
     #[serde(skip)]
     pub follows: Option<Incarnation>,
+    /// The earliest process from which bookmarks have come down to `by`, if that is another.
+    #[serde(skip)]
+    pub unbroken_since: Option<Incarnation>,
 }
 
 /// What the folder held at the start.
@@ -65,10 +72,15 @@ pub(crate) struct ViewLog {
     incarnation: Incarnation,
     /// Until the journal has been replayed.
     recovered: Option<Recovered>,
+    /// Whether replay found it empty, and whether damaged, until the folder has been surveyed too.
+    replayed: Option<(bool, bool)>,
     /// The record replayed last, if it announced a change.
     announced: Option<Record>,
     starts: Vec<Incarnation>,
     start_marks: StartMarks,
+    mark: HistoryMark,
+    /// The start that the mark named when the journal was last found damaged.
+    served_by: Option<Incarnation>,
     closed: Option<(Incarnation, Token)>,
     /// What the machine remembers of the last process. Once the folder is open, only if it is
     /// just as that process left it.
@@ -104,9 +116,12 @@ impl ViewLog {
             name: me.name.clone(),
             incarnation,
             recovered: Some(Recovered::default()),
+            replayed: None,
             announced: None,
             starts: Vec::new(),
             start_marks: StartMarks::default(),
+            mark: HistoryMark::new(),
+            served_by: None,
             closed: None,
             bookmark: None,
             is_blank: false,
@@ -128,9 +143,9 @@ impl ViewLog {
         self.recovered.is_none()
     }
 
-    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
-        if self.start_marks.on_disk(&done) {
-            return;
+    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) -> Result<(), String> {
+        if self.mark.on_disk(cx, &done)? || self.start_marks.on_disk(&done) {
+            return Ok(());
         }
         self.journal.on_disk(cx, done);
         if self.has_journaled_start() {
@@ -138,6 +153,17 @@ impl ViewLog {
         } else if self.journal.failure() == Some(&DiskError::Full) {
             self.start_marks.write(cx);
         }
+        Ok(())
+    }
+
+    /// Starts the writes that are due.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.journal.flush(cx);
+        self.mark.flush(cx);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.journal.deadline().min(self.mark.retry_at)
     }
 
     /// Takes the journal's notices, and gives what was recovered once replay ends. An error
@@ -154,14 +180,21 @@ impl ViewLog {
                     {
                         return Err(FIRST_FOLDER.into());
                     }
+                    let has_views = view.is_some() && !damaged && !self.has_gap;
                     let refusal = self.recovered.as_mut().and_then(|it| it.refusal.take());
-                    return match refusal.filter(|_| !damaged) {
-                        Some(why) => Err(format!("another release wrote the data folder: {why}")),
-                        None => Ok(Some(self.begin(cx, empty, damaged))),
-                    };
+                    if let Some(why) = refusal.filter(|_| !damaged) {
+                        return Err(format!("another release wrote the data folder: {why}"));
+                    }
+                    self.replayed = Some((empty, damaged));
+                    self.mark.survey(cx, has_views);
                 }
                 JournalNotice::Durable => {}
             }
+        }
+        if let Some(files) = self.mark.files
+            && let Some((empty, damaged)) = self.replayed.take()
+        {
+            return self.begin(cx, files, empty, damaged).map(Some);
         }
         if self.is_open() && self.journal.needs_checkpoint() {
             // Without a view there is nothing to wait for, and admission waits for the record.
@@ -187,6 +220,7 @@ impl ViewLog {
             }
             Record::Started(start) if self.starts.contains(&start) => {}
             Record::Started(start) => self.starts.push(start),
+            Record::Served(start) => self.served_by = Some(start),
             Record::Changed => self.announced = Some(record),
             Record::OldLineage(_) => unreachable!("it is converted as it is decoded"),
             Record::Voted(version, ref mut acceptor) => match acceptor.value_mut() {
@@ -257,8 +291,55 @@ impl ViewLog {
         ))
     }
 
-    fn begin(&mut self, cx: &mut Cx, empty: bool, damaged: bool) -> Recovered {
+    /// Acts on the verdict on the folder.
+    fn settle_history(&mut self, cx: &mut Cx, files: Files) -> Result<(), String> {
+        let forgets = self.is_blank && cx.bug("folder-forgets-its-history");
+        let mark = if forgets { Some(Mark::Unused) } else { self.mark.durable };
+        let knows_start =
+            matches!(mark, Some(Mark::Used { start: Some(it), .. }) if self.was_used_by(it));
+        let recovered = self.recovered.as_mut().expect("a folder opens once");
+        // A crash may have cut off the snapshot that followed the history's record.
+        let journal = recovered.view.as_ref().map(|it| self.lineage.history.at(it.version()));
+        let (is_whole, is_restored) = (!self.is_blank, self.lineage.is_offered());
+        let given_up =
+            core::mem::take(&mut self.lineage.is_given_up).then_some(self.lineage.history);
+        match judge(Facts { files, mark, journal, is_whole, knows_start, is_restored }) {
+            Verdict::Unused => {
+                (self.lineage.history, self.lineage.shunned) =
+                    (journal.unwrap_or_default(), given_up);
+                self.served_by = None;
+                // Data without a mark counts as of the journal's history, or else of the first founding.
+                if journal.is_none() || mark.is_some() {
+                    self.mark.set(Mark::Unused);
+                }
+            }
+            Verdict::Bound { history, keeps_view, served_by } => {
+                if !keeps_view && recovered.view.is_some() {
+                    (*recovered, self.clocks) = (Recovered::default(), None);
+                    self.lineage.forget_restore();
+                }
+                (self.lineage.history, self.lineage.has_data) = (history, true);
+                self.served_by = if is_whole { self.served_by } else { served_by };
+            }
+            Verdict::Mixed { views, data } => {
+                return Err(format!(
+                    "the data folder mixes two folders: its views are of {views}, and its data is of \
+                     {data}. Put one of them back whole"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn begin(
+        &mut self,
+        cx: &mut Cx,
+        files: Files,
+        empty: bool,
+        damaged: bool,
+    ) -> Result<Recovered, String> {
         self.is_blank = empty || damaged || self.has_gap;
+        self.settle_history(cx, files)?;
         if self.is_blank {
             // Forgetting the earlier starts makes later ones know too that something is missing.
             cx.mark(if empty { "member-empty-folder" } else { "member-damaged-folder" });
@@ -286,7 +367,7 @@ impl ViewLog {
             }
         }
         self.started_at = Some(self.journal.last());
-        recovered
+        Ok(recovered)
     }
 
     /// Whether this process's start is on disk, so that it may ask to be admitted.
@@ -304,15 +385,17 @@ impl ViewLog {
         else {
             return TrustLevel::Trusted;
         };
-        if self.journal.has_skipped() {
-            // Its votes are out of reach, but nothing shows that its slots have lost anything.
-            TrustLevel::Doubted
-        } else if !self.starts.contains(&listed) {
-            TrustLevel::Blank
-        } else if self.is_vouched_for(member) || cx.bug("member-trusts-restart") {
-            TrustLevel::Trusted
-        } else {
-            TrustLevel::Doubted
+        self.evidence(cx, member, listed).of_data()
+    }
+
+    fn evidence(&self, cx: &Cx, member: &Member, listed: Incarnation) -> Evidence {
+        Evidence {
+            has_skipped: self.journal.has_skipped(),
+            is_blank: self.is_blank,
+            has_start: self.starts.contains(&listed),
+            has_served: self.served_by == Some(listed),
+            is_vouched_for: self.is_vouched_for(member) || cx.bug("member-trusts-restart"),
+            is_unbroken: self.resumes(member) || self.is_unbroken_since(listed),
         }
     }
 
@@ -347,7 +430,21 @@ impl ViewLog {
 
     /// Whether `process` has started on this folder.
     pub fn was_used_by(&self, process: Incarnation) -> bool {
-        self.starts.contains(&process)
+        self.starts.contains(&process) || self.served_by == Some(process)
+    }
+
+    /// The earliest process from which bookmarks have come down to this one.
+    fn unbroken_since(&self) -> Option<Incarnation> {
+        self.bookmark.and_then(|it| it.unbroken_since).or(self.testator())
+    }
+
+    /// Whether `process` is that one, or has started here since. Views reach the journal late, so its
+    /// last may list any of them.
+    fn is_unbroken_since(&self, process: Incarnation) -> bool {
+        self.unbroken_since().is_some_and(|first| {
+            let first = self.starts.iter().position(|&start| start == first);
+            self.starts[first.unwrap_or(0)..].contains(&process)
+        })
     }
 
     /// Where this process has got to. One that `is_heir` passes on what it was given.
@@ -357,6 +454,7 @@ impl ViewLog {
             end: self.journal.end(),
             heir_of: self.testator().filter(|_| is_heir),
             follows: self.starts.iter().copied().nth_back(1).filter(|_| !self.has_start()),
+            unbroken_since: self.unbroken_since(),
         }
     }
 
@@ -367,23 +465,19 @@ impl ViewLog {
             .filter(|&by| self.bookmark.is_none() || self.has_handed_down(by))
     }
 
-    /// How far its votes can be believed before a view lists this process. A stop token does not
-    /// help, since a copy of the folder may have voted with the same token before. A bookmark can't
-    /// be copied with the folder, and only one start gets it.
+    /// How far its votes can be believed before a view lists this process.
     pub fn unlisted_trust_level(&self, cx: &Cx, member: &Member) -> TrustLevel {
-        if self.resumes(member) {
-            return TrustLevel::Trusted;
-        }
-        if let Some(disk) = member.first_disk {
-            return if self.was_used_by(disk) { TrustLevel::Doubted } else { TrustLevel::Blank };
-        }
-        let ceiling = if self.is_blank { TrustLevel::Blank } else { TrustLevel::Doubted };
-        self.trust_level(cx, Some(member)).min(ceiling)
+        let remembers = match (member.incarnation, member.first_disk) {
+            (Some(listed), _) => return self.evidence(cx, member, listed).of_votes(),
+            (None, Some(disk)) => self.starts.contains(&disk),
+            (None, None) => !self.is_blank,
+        };
+        if remembers { TrustLevel::Doubted } else { TrustLevel::Blank }
     }
 
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
-        if !core::mem::replace(&mut self.has_view, true) && self.lineage.of_data.is_none() {
+        if !core::mem::replace(&mut self.has_view, true) && !self.lineage.has_data {
             self.lineage.borrowed = Some(view.version());
         }
         // The first release would take a change to newer rules for damage, and erase all that follows.
@@ -460,7 +554,8 @@ impl ViewLog {
         let starts = self.starts.iter().map(|&start| Record::Started(start));
         let closed = self.closed.map(|(by, token)| Record::Closed(by, token));
 
-        let about = [owner].into_iter().chain(starts).chain(closed).map(|record| record.encode());
+        let rest = closed.into_iter().chain(self.served_by.map(Record::Served));
+        let about = [owner].into_iter().chain(starts).chain(rest).map(|record| record.encode());
         self.journal.begin_checkpoint();
         // On both sides, so that no one bad spot leaves the view without its history.
         let lineage = self.lineage.record();
@@ -489,6 +584,20 @@ impl ViewLog {
     pub fn note_chunks_found(&mut self, end: Option<(u32, u64)>) {
         self.lineage.chunks_found = end;
         self.journal.append(Record::Lineage(self.lineage).encode());
+    }
+
+    /// Notes in the mark that a view lists this process.
+    pub fn on_listed(&mut self) {
+        self.mark.set(Mark::Used { history: self.lineage.history, start: Some(self.incarnation) });
+    }
+
+    /// Whether a start that has lost the journal would still know the folder's history.
+    pub fn is_marked(&self) -> bool {
+        match self.mark.durable {
+            Some(Mark::Used { history, .. }) => history == self.lineage.history,
+            Some(Mark::Unused) => false,
+            None => self.lineage.history == History::default(),
+        }
     }
 
     pub fn has_stored_history(&self) -> bool {

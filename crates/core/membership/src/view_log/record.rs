@@ -37,6 +37,8 @@ pub(super) enum Record {
     /// Only the release with rules 5 wrote it, and nothing reads it.
     Partings(Vec<OldAddress>, Vec<(Range<ViewVersion>, u64)>),
     Lineage(Lineage),
+    /// The journal has lost the record of this start, which was the last to serve from the folder.
+    Served(Incarnation),
 }
 
 impl Record {

@@ -7,6 +7,7 @@ mod damage_in_turn;
 mod datasets;
 mod disks;
 mod fabric;
+mod folders;
 mod forgotten_effects;
 mod freezes;
 mod full_slots;

@@ -106,6 +106,30 @@ fn peers_that_have_all_moved_wait_and_name_the_order_and_then_have_everything() 
 }
 
 #[test]
+fn a_take_over_ends_though_most_of_its_party_are_on_empty_folders() {
+    let mut fabric = Fabric::of_size(1, 3, 4);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    (0..3).for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    run(&mut fabric, Operation::Put { bytes: CHUNK, fence: None }).unwrap();
+    fabric.wait(5);
+    for (from, to) in [(0, 3), (1, 4)] {
+        (fabric.peers[from], fabric.names[to]) = (None, from);
+        fabric.start(to);
+    }
+    fabric.wait(15);
+    assert_refused(give(&mut fabric, 2, false), "--accept-data-loss");
+    assert_eq!(give(&mut fabric, 2, true), TakingOver::Begun { absent: Vec::new() });
+    fabric.wait(15);
+    fabric.start(CLIENT);
+    for name in ["p0", "p1"] {
+        run(&mut fabric, Operation::Order(Order::DeclareLost(name.into()))).unwrap();
+    }
+    fabric.wait(30);
+    assert_one_new_history(&mut fabric);
+}
+
+#[test]
 fn an_old_folder_with_a_majority_and_its_successor_name_each_other_if_a_seed_joins_them() {
     let mut fabric = Fabric::alone(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);

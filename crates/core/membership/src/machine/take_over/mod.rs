@@ -150,14 +150,15 @@ impl Membership {
         let is_recent =
             |(&address, &at): (_, &Time)| (cx.now - at < CONTACT_LIFE).then_some(address);
         let contacts = self.take_overs.contacts.iter().filter_map(is_recent);
-        let trust_level = self.view_log.trust_level(cx, self.presence.member(view));
+        let has_run = self.presence.member(view).filter(|it| it.incarnation.is_some());
+        let trust_level = has_run.map(|it| self.view_log.unlisted_trust_level(cx, it));
         let standing = Standing {
             name: self.presence.identity.name.clone(),
             stamp: self.stamp(cx.now),
             lacks: self.take_overs.lacks.clone(),
             has_majority: self.has_majority(cx.now),
             is_stuck: self.presence.is_stray(view),
-            is_blank: !self.presence.is_listed && trust_level == TrustLevel::Blank,
+            is_blank: !self.presence.is_listed && trust_level == Some(TrustLevel::Blank),
             is_warranted: self.take_overs.warrant.is_some(),
             has_stored_history: self.view_log.has_stored_history(),
             contacts: contacts.chain(self.presence.identity.seeds.iter().copied()).collect(),
