@@ -4,6 +4,7 @@ import time
 from importlib import import_module
 from pathlib import Path
 from typing import Any
+from urllib.parse import parse_qsl
 
 import pytest
 import urllib3
@@ -109,6 +110,39 @@ def test_a_presigned_address_opens_one_file_for_a_while(
     path, query = plain.split("?")
     for url in [brief, plain.replace("a.csv", "link"), path, f"{endpoint(fabric)}/own?{query}"]:
         assert urllib3.request("GET", url).status == 403
+
+
+def test_no_header_gives_a_presigned_address_more_time(fabric: Fabric, token: str) -> None:
+    s3 = client(fabric, keys_of(fabric, token))
+    url = s3.generate_presigned_url("get_object", {"Bucket": "own", "Key": "1/a.csv"}, 1)
+    time.sleep(2)
+    rest, signature = url.split("&X-Amz-Signature=")
+    fields = dict(parse_qsl(rest))
+    for signed in ["host", "host;x-amz-date"]:
+        scope = f"Credential={fields['X-Amz-Credential']}, SignedHeaders={signed}"
+        headers = {
+            "Authorization": f"AWS4-HMAC-SHA256 {scope}, Signature={signature}",
+            "x-amz-date": fields["X-Amz-Date"],
+            "x-amz-content-sha256": "UNSIGNED-PAYLOAD",
+        }
+        assert urllib3.request("GET", rest, headers=headers).status == 403
+
+
+def test_revoking_a_host_ends_all_keys_and_leaves_what_is_public(
+    fabric: Fabric, token: str
+) -> None:
+    old = keys_of(fabric, token)
+    s3 = client(fabric, old)
+    url = s3.generate_presigned_url("get_object", {"Bucket": "own", "Key": "1/a.csv"})
+    assert urllib3.request("GET", url).status == 200
+    ask(fabric, "revoke", "cork")
+    until(lambda: urllib3.request("GET", url).status == 403)
+    with refused("InvalidAccessKeyId", 403):
+        s3.list_buckets()
+    assert s3.get_object(Bucket="open", Key="1/a.csv")["Body"].read() == b"open"
+    new = keys_of(fabric, token)
+    assert new[1] != old[1]
+    assert client(fabric, new).get_object(Bucket="own", Key="1/a.csv")["Body"].read()
 
 
 @pytest.mark.parametrize("is_allowed", [False, True])

@@ -2,9 +2,10 @@
 
 use crate::Gateway;
 use crate::error::Error;
+use crate::moment::Moment;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use hyper::{Method, StatusCode, header::AUTHORIZATION, http::request::Parts};
-use selvedge_access::{Need, authorise};
+use selvedge_access::{LEASE, Need, authorise};
 use selvedge_live::{PeerHandle, TokenDigests, named};
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Operation};
@@ -12,8 +13,14 @@ use selvedge_types::token::Principal;
 use std::borrow::Cow;
 use tokio::sync::watch;
 
+const RECHECK: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// What a request's token allows.
-pub struct Granted(Principal);
+pub struct Granted {
+    principal: Principal,
+    /// Whether it has proved nothing.
+    pub is_stranger: bool,
+}
 
 fn unauthorized(cause: impl ToString) -> Error {
     Error::new(StatusCode::UNAUTHORIZED, "unauthorized", cause)
@@ -32,6 +39,13 @@ pub fn token_of(request: &Parts) -> Option<Cow<'_, str>> {
     })
 }
 
+/// Whether the sender has meant to show one of the fabric's tokens.
+pub fn is_meant(request: &Parts) -> bool {
+    let header = request.headers.get(AUTHORIZATION).map_or(&[][..], |it| it.as_bytes());
+    header.get(..7).is_some_and(|it| it.eq_ignore_ascii_case(b"bearer "))
+        || token_of(request).is_some_and(|it| named::id_of(&it).is_some())
+}
+
 /// What tokens are checked against.
 #[derive(Clone)]
 pub struct Keyring {
@@ -47,15 +61,28 @@ impl Keyring {
             .await
     }
 
+    /// Ends once a named token has, or can't be checked any more.
+    pub async fn until_refused(&self, access: Access) -> Error {
+        let mut checked = Moment::now();
+        loop {
+            tokio::time::sleep(RECHECK).await;
+            match self.grant(access).await {
+                Ok(_) => checked = Moment::now(),
+                Err(error) if error.may_pass() && checked.age() < LEASE / 2 => {}
+                Err(error) => return error,
+            }
+        }
+    }
+
     /// What is allowed to a client that has proved `access`.
     pub async fn grant(&self, access: Access) -> Result<Granted, Error> {
         let Access::Named(id) = access else {
-            return Ok(Granted(Principal::new(access, |_| None)));
+            return Ok(Granted::proved(Principal::new(access, |_| None)));
         };
         match self.peer.execute(Operation::Identify(id)).await {
             Ok(Done::Report(grant)) => {
                 let grant = serde_json::from_slice(&grant).expect("this process wrote it");
-                Ok(Granted(Principal::Named(id, grant)))
+                Ok(Granted::proved(Principal::Named(id, grant)))
             }
             Ok(other) => unreachable!("a token's check ended with {other:?}"),
             Err(Failure::Forbidden(cause)) => Err(unauthorized(cause)),
@@ -64,26 +91,46 @@ impl Keyring {
     }
 }
 
+impl Gateway {
+    /// For the present client, so that the tokens which it makes up count against it alone.
+    pub(crate) fn keyring(&self) -> Keyring {
+        Keyring { peer: self.caller(), tokens: self.keyring.tokens.clone() }
+    }
+}
+
 impl Granted {
+    fn proved(principal: Principal) -> Granted {
+        Granted { principal, is_stranger: false }
+    }
+
+    /// For a route that shows anyone what is public. Credentials that fail count as none, since a proxy
+    /// may pass on a password of its own. A stranger comes with the error for all that is not public.
+    pub async fn or_stranger(request: &Parts, gateway: &Gateway) -> (Granted, Option<Error>) {
+        match Granted::to(request, gateway).await {
+            Ok(granted) => (granted, None),
+            Err(refusal) => (Granted::STRANGER, Some(refusal)),
+        }
+    }
+
     /// Checks the token of `request`.
     pub async fn to(request: &Parts, gateway: &Gateway) -> Result<Granted, Error> {
         let token = token_of(request);
         let token =
             token.ok_or_else(|| unauthorized("send the header Authorization: Bearer TOKEN"))?;
-        gateway.keyring.check(&token).await
+        gateway.keyring().check(&token).await
     }
 
     /// What anybody may ask for. Its user sees to it that only public data is shown.
-    pub const STRANGER: Granted = Granted(Principal::Reader);
+    pub const STRANGER: Granted = Granted { principal: Principal::Reader, is_stranger: true };
 
     /// What the token proves.
     pub fn access(&self) -> Access {
-        self.0.access()
+        self.principal.access()
     }
 
     /// Refuses unless the token has what is needed.
     pub fn allow(&self, need: Need) -> Result<(), Error> {
-        Ok(authorise(&self.0, need).map_err(Failure::Forbidden)?)
+        Ok(authorise(&self.principal, need).map_err(Failure::Forbidden)?)
     }
 
     /// The peer, as the caller for this client. Holders and owners judge its requests again.

@@ -2,7 +2,7 @@
 //! turns private, so each must soon ask again.
 
 use crate::reply::Reply;
-use hyper::header::{ETAG, HeaderValue, VARY};
+use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, VARY};
 
 /// For a reader with a token.
 pub const PRIVATE: &str = "private, no-cache";
@@ -14,10 +14,14 @@ pub const PUBLIC: &str = "public, max-age=5, must-revalidate";
 /// For what anyone may read, and may change at any time.
 pub const CHANGING: &str = "public, no-cache";
 
-/// Keeps what a cache has for strangers apart from what it has for each token. A token holder's 304
+/// Every reply of both servers passes this. No cache keeps one that does not say so.
+///
+/// What a cache has for strangers stays apart from what it has for each token. A token holder's 304
 /// would otherwise renew the strangers' copy of what has turned private, since nginx ignores its headers.
-pub fn keep_apart(reply: &mut Reply) {
-    if reply.headers().contains_key(ETAG) {
-        reply.headers_mut().append(VARY, HeaderValue::from_static("Authorization"));
+pub fn settle(reply: &mut Reply) {
+    let headers = reply.headers_mut();
+    headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    if headers.contains_key(ETAG) {
+        headers.append(VARY, HeaderValue::from_static("Authorization"));
     }
 }

@@ -1,32 +1,28 @@
 //! Lets the readers of a version share their questions to its catalog.
 //!
 //! **A reader gets only the answer to a question that was sent after it asked.** So it sees every
-//! change that was acknowledged before its request began. The one exception is a gateway that has
-//! been out of reach of most peers for seconds: it gives what it has [`Served`].
+//! change that was acknowledged before its request began. The one exception is a gateway that is
+//! set to serve through cuts: out of reach of most peers, it gives what it has [`Served`].
 
 use crate::connections::lock;
+use crate::moment::Moment;
 use crate::rounds::{Round, Rounds};
-use futures_util::future::join_all;
 use selvedge_dataset::{Dataset, Fabric, Result, Served, Store};
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::{Duration, SmolStr, net::Access, op_id::Patron};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use selvedge_types::{Duration, SmolStr, Time, net::Access, op_id::Patron};
 use std::sync::{Arc, Mutex};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 /// The next question waits so long at most for the last one's answer, since a catalog may be far.
 const PATIENCE: Duration = Duration::from_millis(2);
 
-/// How often the catalogs are asked about all that has been served.
-const RENEWAL: Duration = Duration::from_secs(4);
-
-/// The gateway is cut off once it has had no majority at so many looks in a row. A peer that was
-/// only paused has one again before that.
-const LOOK: Duration = Duration::from_secs(1);
-const LOOKS: u32 = 3;
+/// How often it looks for a majority, and asks the catalogs about all that has been served.
+const LOOK: Duration = Duration::from_millis(400);
+/// A gateway that has not looked for so long has stood still.
+const STANDSTILL: Duration = Duration::from_secs(4);
 
 /// A dataset, a number unless it is the latest, and the token that the catalog is to judge.
 type Question = (SmolStr, Option<u64>, Access);
@@ -37,9 +33,10 @@ pub struct Catalogs {
     rounds: Rounds<Question, Answer>,
     /// The peer's, where they are asked.
     runtime: Handle,
+    serves_through_cuts: bool,
     served: Mutex<Served>,
     has_served: Notify,
-    is_cut_off: AtomicBool,
+    began: Instant,
 }
 
 #[derive(Clone)]
@@ -56,9 +53,14 @@ impl Fabric for Asker {
 }
 
 impl Catalogs {
-    pub fn new(peer: PeerHandle) -> Catalogs {
-        let (rounds, served, has_served, is_cut_off) = Default::default();
-        Catalogs { peer, rounds, runtime: Handle::current(), served, has_served, is_cut_off }
+    pub fn new(peer: PeerHandle, serves_through_cuts: bool) -> Catalogs {
+        let (rounds, served, has_served) = Default::default();
+        let (runtime, began) = (Handle::current(), Instant::now());
+        Catalogs { peer, rounds, runtime, serves_through_cuts, served, has_served, began }
+    }
+
+    fn now(&self) -> Time {
+        Time(0) + self.began.elapsed()
     }
 
     pub async fn ask(
@@ -80,6 +82,9 @@ impl Catalogs {
 
     async fn ask_for(self: Arc<Self>, round: Round<Answer>, (name, version, access): Question) {
         let peer = round.caller(&self.peer).on_behalf(access);
+        if !self.serves_through_cuts {
+            return round.answer(Asker(peer).catalogued(&name, version).await);
+        }
         round.answer(match self.while_cut_off(&name, version).await {
             Some(dataset) => Ok(Some(dataset)),
             None => self.ask_catalog(peer, &name, version).await,
@@ -87,7 +92,7 @@ impl Catalogs {
     }
 
     async fn ask_catalog(&self, peer: PeerHandle, name: &str, version: Option<u64>) -> Answer {
-        let sent = lock(&self.served).send();
+        let sent = lock(&self.served).send(self.now());
         let answer = Asker(peer).catalogued(name, version).await;
         lock(&self.served).note(sent, (name, version), &answer);
         self.has_served.notify_one();
@@ -100,8 +105,7 @@ impl Catalogs {
     }
 
     async fn while_cut_off(&self, name: &str, version: Option<u64>) -> Option<Dataset> {
-        let number = version.filter(|_| self.is_cut_off.load(Relaxed))?;
-        let dataset = lock(&self.served).standing(name, number)?;
+        let dataset = lock(&self.served).standing(self.now(), name, version?)?;
         (!self.has_majority().await).then_some(dataset)
     }
 
@@ -112,37 +116,22 @@ impl Catalogs {
     /// Keeps what has been served up to date, and watches for a cut. It never ends.
     pub async fn follow(self: Arc<Self>) {
         self.has_served.notified().await;
-        let watch = async {
-            let (mut misses, mut looked) = (0_u32, (Instant::now(), SystemTime::now()));
-            loop {
-                tokio::time::sleep(LOOK).await;
-                misses = if self.has_majority().await { 0 } else { misses.saturating_add(1) };
-                // Only the wall clock counts the time for which a machine sleeps.
-                let (steady, wall) =
-                    std::mem::replace(&mut looked, (Instant::now(), SystemTime::now()));
-                if steady.elapsed().max(wall.elapsed().unwrap_or_default()) > RENEWAL {
-                    lock(&self.served).doubt_all();
-                }
-                self.is_cut_off.store(misses >= LOOKS, Relaxed);
+        let mut looked = Moment::now();
+        loop {
+            tokio::time::sleep(LOOK).await;
+            let has_majority = self.has_majority().await;
+            let mut served = lock(&self.served);
+            if std::mem::replace(&mut looked, Moment::now()).age() > STANDSTILL {
+                served.doubt_all();
             }
-        };
-        let renew = async {
-            loop {
-                tokio::time::sleep(RENEWAL).await;
+            for renewal in served.look(self.now(), has_majority) {
                 // A catalog that is away must not hold up the others.
-                tokio::spawn(self.clone().renew());
+                let me = self.clone();
+                tokio::spawn(async move {
+                    let answer = Asker(me.peer.clone()).call(renewal.call()).await;
+                    lock(&me.served).renew(renewal, answer);
+                });
             }
-        };
-        tokio::join!(watch, renew);
-    }
-
-    async fn renew(self: Arc<Self>) {
-        let (renewals, me) = (lock(&self.served).renewals(), &*self);
-        let renewed = renewals.into_iter().map(|renewal| async move {
-            let answer = Asker(me.peer.clone()).call(renewal.call()).await;
-            let is_linked = answer.is_ok() || me.has_majority().await;
-            lock(&me.served).renew(renewal, answer, is_linked);
-        });
-        join_all(renewed).await;
+        }
     }
 }

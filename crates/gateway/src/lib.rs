@@ -9,6 +9,7 @@ mod certificate;
 mod connections;
 mod error;
 mod metrics;
+mod moment;
 mod origins;
 mod parting;
 mod patron;
@@ -17,6 +18,7 @@ mod questions;
 mod reply;
 mod rounds;
 mod routes;
+mod salt;
 mod server;
 mod sharing;
 mod threads;
@@ -53,6 +55,7 @@ pub struct Gateway {
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
     catalogs: Arc<catalogs::Catalogs>,
+    salts: Arc<salt::Salts>,
     questions: Arc<questions::Questions>,
     views: OnceCell<watch::Receiver<Option<Arc<View>>>>,
     threads: threads::Threads,
@@ -68,7 +71,8 @@ impl Gateway {
     /// A gateway to `peer`, which runs on the current tokio runtime. `registry` says which methods are read-only.
     pub fn new(peer: PeerHandle, tokens: TokenDigests, registry: Registry) -> Gateway {
         Gateway {
-            catalogs: Arc::new(catalogs::Catalogs::new(peer.clone())),
+            catalogs: Arc::new(catalogs::Catalogs::new(peer.clone(), false)),
+            salts: Arc::new(salt::Salts::new(peer.clone())),
             questions: Arc::new(questions::Questions::new(peer.clone())),
             views: OnceCell::new(),
             threads: threads::Threads::default(),
@@ -100,6 +104,11 @@ impl Gateway {
     /// Sets whether anyone may read chunks and files without a token.
     pub fn with_public_reads(self, has_public_reads: bool) -> Gateway {
         Gateway { has_public_reads, ..self }
+    }
+
+    /// Sets whether it goes on serving public versions while it is cut off from most peers.
+    pub fn serving_through_cuts(self, is_on: bool) -> Gateway {
+        Gateway { catalogs: Arc::new(catalogs::Catalogs::new(self.peer.clone(), is_on)), ..self }
     }
 
     /// Sets whether S3 serves private datasets, which needs a connection that nobody else can read.

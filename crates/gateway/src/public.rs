@@ -36,7 +36,6 @@ pub fn share(reply: &mut Reply) {
     let is_lasting = reply.headers().contains_key(CACHE_CONTROL);
     let keeping = if is_lasting { crate::caching::PUBLIC } else { "no-store" };
     set(reply, CACHE_CONTROL, keeping);
-    crate::caching::keep_apart(reply);
     set(reply, ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     set(reply, ACCESS_CONTROL_EXPOSE_HEADERS, "Accept-Ranges, Content-Range, ETag, Retry-After");
     set(reply, HeaderName::from_static("cross-origin-resource-policy"), "cross-origin");

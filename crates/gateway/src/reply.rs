@@ -7,6 +7,7 @@ use http_body_util::{BodyExt, Either, Full};
 use hyper::Response;
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
+use percent_encoding::{CONTROLS, utf8_percent_encode};
 use selvedge_types::Bytes;
 use serde::Serialize;
 use std::pin::Pin;
@@ -22,7 +23,7 @@ pub const SMALL_BYTES: u64 = 128 << 10;
 /// About what a streamed reply holds in memory at a time.
 pub const STREAM_BYTES: u64 = 4 << 20;
 
-/// An extension of a streamed reply that holds fewer bytes than that.
+/// An extension of a streamed reply that holds fewer bytes than that, or none that it has not paid for.
 #[derive(Clone, Copy)]
 pub struct Holds(pub u64);
 
@@ -40,9 +41,11 @@ pub fn json(value: &impl Serialize) -> Reply {
     bytes(JSON, body)
 }
 
-/// A header's value from text that the gateway itself has made.
+/// A header's value. What is not printable ASCII is escaped as in an address.
 pub fn header(text: String) -> HeaderValue {
-    text.try_into().expect("hashes and numbers are printable")
+    let is_plain = text.bytes().all(|it| matches!(it, b' '..=b'~'));
+    let text = if is_plain { text } else { utf8_percent_encode(&text, CONTROLS).to_string() };
+    text.try_into().unwrap_or(HeaderValue::from_static(""))
 }
 
 /// Has `charge` count a large reply's memory until the last of it has been written.
@@ -60,6 +63,9 @@ pub fn try_charged(
         return Ok(reply);
     }
     let most = reply.extensions().get().map_or(STREAM_BYTES, |&Holds(bytes)| bytes);
+    if most == 0 {
+        return Ok(reply);
+    }
     let charge = Arc::new(charge(length.unwrap_or(most).min(most) as usize)?);
     let mut reply = reply.map(|body| {
         let keep = move |bytes| Bytes::from_owner(Charged { bytes, _charge: charge.clone() });

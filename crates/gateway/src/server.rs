@@ -1,7 +1,7 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
 use crate::capped::Capped;
-use crate::connections::{Connection, Connections, Heeded, Watched};
+use crate::connections::{Connection, Connections, Heeded, Place, Watched};
 use crate::{Gateway, certificate, routes, threads};
 use anyhow::Result;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -144,18 +144,17 @@ impl Acceptor {
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let Some(connection) = self.admit(&listener, &socket, from.ip()).await else {
+                    let Some(place) = self.admit(&listener, &socket, from.ip()).await else {
                         continue;
                     };
-                    let (acceptor, connections) = (self.clone(), self.gateway.connections.clone());
-                    let on = connection.clone();
+                    let (acceptor, on) = (self.clone(), place.connection.clone());
                     let served = async move {
                         tokio::select! {
                             biased;
-                            () = acceptor.open(socket, from.ip(), &connection) => {}
-                            () = connection.displaced() => {}
+                            () = acceptor.open(socket, from.ip(), &place.connection) => {}
+                            () = place.connection.displaced() => {}
                         }
-                        connections.remove(&connection);
+                        drop(place);
                     };
                     tokio::spawn(threads::run(self.gateway.clone(), on, Box::pin(served)));
                     // A displaced connection keeps its file handle until its task has run.
@@ -178,13 +177,13 @@ impl Acceptor {
         listener: &TcpListener,
         socket: &TcpStream,
         from: IpAddr,
-    ) -> Option<Arc<Connection>> {
+    ) -> Option<Place> {
         let (connections, client) =
             (&self.gateway.connections, self.gateway.patron(from, &HeaderMap::new()));
         let is_proxy = self.gateway.proxies.contains(&from.to_canonical());
         loop {
-            if let Some(connection) = connections.admit(client, is_proxy) {
-                return Some(connection);
+            if let Some(place) = connections.admit(client, is_proxy) {
+                return Some(place);
             }
             if !is_proxy
                 && connections.is_hogged_by(client)
@@ -239,10 +238,7 @@ impl Acceptor {
                 if timing.is_slow() {
                     Box::pin(timing.tell(gateway, on, &mut reply, is_s3)).await;
                 }
-                reply
-                    .headers_mut()
-                    .entry("cache-control")
-                    .or_insert(HeaderValue::from_static("no-store"));
+                crate::caching::settle(&mut reply);
                 if on.has_unread_body()
                     || gateway.is_closing.load(Relaxed)
                     || gateway.connections.is_hogged_by(patron)

@@ -3,6 +3,7 @@
 //! They share the links' port. The dialler sends one byte, both show their certificates in TLS 1.3,
 //! and each sends its name, after a byte with that name's length. The rest is their users'.
 
+use crate::trust::admission::{self, Barred};
 use crate::trust::tls::{self, ANY_PEER};
 use anyhow::{Context, Result, ensure};
 use rustls::{ClientConfig, ServerConfig};
@@ -24,6 +25,16 @@ pub struct Enquiry {
     pub peer: SmolStr,
     /// Its bytes.
     pub stream: TlsStream<TcpStream>,
+}
+
+impl Enquiry {
+    /// Refuses a peer whose link would be refused, for anything but its release.
+    pub fn admit(&self, view: Option<&selvedge_view::View>) -> Result<()> {
+        let was_dialled = matches!(self.stream, TlsStream::Client(_));
+        let judged =
+            admission::judge(view, false, &self.peer, self.stream.get_ref().1, was_dialled);
+        judged.map_err(|(Barred::Removed(cause) | Barred::Expired(cause))| anyhow::anyhow!(cause))
+    }
 }
 
 /// A connection that has been accepted, and has proved nothing.

@@ -25,6 +25,18 @@ const RECORDS: Map<u128, Record> = Map::new("t");
 /// The tokens that have not been revoked.
 const NAMES: Map<String, TokenId> = Map::new("n");
 const USAGE: Map<u128, Usage> = Map::new("u");
+/// Only the first directory has one.
+const SALT: Map<u8, Salt> = Map::new("s");
+
+/// A secret that is part of all keys for S3, so that a host's credentials alone give none.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy)]
+pub struct Salt {
+    /// How many hosts had been revoked when it was drawn. None of those has seen it.
+    pub revocations: u64,
+    /// Random bytes.
+    pub value: Hash,
+}
 
 fn key(id: TokenId) -> u128 {
     u128::from_be_bytes(id.0)
@@ -94,7 +106,12 @@ impl Directory {
         Hash::of(name.as_bytes()).0[0] % DIRECTORIES
     }
 
-    /// The same by its id.
+    /// The directory that has the [`Salt`].
+    pub fn of_salt() -> DirectoryRef {
+        Directory::at(0)
+    }
+
+    /// The same as [`of_name`](Self::of_name), by a token's id.
     pub fn of_id(id: TokenId) -> u8 {
         id.0[0] % DIRECTORIES
     }
@@ -216,6 +233,22 @@ impl Directory {
         } else {
             Verdict::Valid { grant, left_ms }
         })
+    }
+
+    /// The salt, if one has been drawn.
+    pub fn salt(&self, cx: &Context) -> Result<Option<Salt>> {
+        check_admin(cx)?;
+        SALT.get(cx, &0)
+    }
+
+    /// Takes a salt that was drawn after more revocations than its own, and gives the one that holds.
+    pub fn offer_salt(&mut self, cx: &mut Context, salt: Salt) -> Result<Salt> {
+        if let Some(own) = self.salt(cx)?.filter(|it| it.revocations >= salt.revocations) {
+            return Ok(own);
+        }
+        cx.use_reserve();
+        SALT.insert(cx, &0, &salt);
+        Ok(salt)
     }
 
     /// Gives a peer credit. It counts as used until it is given back, so no two peers spend the same.

@@ -7,11 +7,13 @@ use crate::Directory;
 use crate::directory::Verdict;
 use alloc::{collections::VecDeque, format, string::String, sync::Arc, vec::Vec};
 use selvedge_role::{Call, CallError};
+use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::token::{Grant, TokenId};
 use selvedge_types::{Cx, Duration, RateLimit, Table, Time};
 
-const LEASE: Duration = Duration::from_secs(20);
+/// For how long a yes holds.
+pub const LEASE: Duration = Duration::from_secs(20);
 /// A lease may outlast a sleep that is no longer than this.
 const SLEEP_MS: i64 = 5000;
 /// How long a refusal stands, and how long a directory that did not answer is left alone.
@@ -22,6 +24,8 @@ const REMEMBERED: Duration = Duration::from_secs(600);
 /// Anybody can make tokens up, so questions about those come this far apart after a burst.
 const SPACING: Duration = Duration::from_millis(1);
 const BURST: Duration = Duration::from_secs(1);
+/// The second half of a burst is kept for those who show no more of them than one in so long.
+const MODEST: Duration = Duration::from_millis(200);
 /// A refused token's links stay open for so long, to carry the refusals.
 const FAREWELL: Duration = Duration::from_millis(250);
 const MOST_DISMISSALS: usize = 1024;
@@ -39,7 +43,20 @@ pub enum Standing {
     Pending,
 }
 
+/// Who has shown a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Bearer {
+    /// A client at this address.
+    At(Patron),
+    /// A client whose address is not known.
+    Unplaced,
+    /// A peer, which has checked it already.
+    Member,
+}
+
 struct Lease {
+    /// Who had it asked about first.
+    bearer: Bearer,
     standing: Standing,
     until: Time,
     renew_at: Time,
@@ -55,6 +72,8 @@ pub struct Leases {
     leases: Table<TokenId, Lease>,
     unasked: Vec<TokenId>,
     strangers: RateLimit,
+    /// The same for each who has shown one lately.
+    bearers: Table<Bearer, RateLimit>,
     swept: Time,
     /// How little the wall clock has been ahead of the steady one, since it last leapt.
     least_lead_ms: Option<i64>,
@@ -64,9 +83,9 @@ pub struct Leases {
 
 impl Leases {
     /// Says how a token stands, and has its directory asked if that is due.
-    pub fn check(&mut self, &Cx { now, wall_ms, .. }: &Cx, id: TokenId) -> Standing {
+    pub fn check(&mut self, &Cx { now, wall_ms, .. }: &Cx, id: TokenId, by: Bearer) -> Standing {
         self.note_sleep(now, wall_ms);
-        let standing = self.look(now, id);
+        let standing = self.look(now, id, by);
         let cause = match &standing {
             Standing::Refused(cause) => cause,
             Standing::Unknown(cause) if self.grant(id).is_none() => cause,
@@ -92,20 +111,26 @@ impl Leases {
         }
     }
 
-    fn look(&mut self, now: Time, id: TokenId) -> Standing {
+    fn look(&mut self, now: Time, id: TokenId, bearer: Bearer) -> Standing {
         let lease = self.leases.get(&id);
         if lease.is_none_or(|it| it.asked.is_none() && now >= it.renew_at) {
             if lease.is_none_or(|it| it.grant.is_none()) {
-                if self.strangers.debt(now) >= BURST {
+                let is_modest = self.bearers.get(&bearer).is_none_or(|it| it.debt(now) < BURST);
+                if self.strangers.debt(now) >= if is_modest { BURST } else { BURST / 2 } {
                     return Standing::Unknown(
                         "the peer is being shown too many unknown tokens".into(),
                     );
                 }
                 self.strangers.charge(now, SPACING);
+                let own = self.bearers.entry(bearer).or_default();
+                if own.debt(now) < 2 * BURST {
+                    own.charge(now, MODEST);
+                }
                 self.sweep(now);
             }
             let standing = Standing::Pending;
-            let new = Lease { standing, until: now, renew_at: now, asked: None, grant: None };
+            let new =
+                Lease { bearer, standing, until: now, renew_at: now, asked: None, grant: None };
             self.leases.entry(id).or_insert(new).asked = Some(now);
             self.unasked.push(id);
         }
@@ -116,6 +141,7 @@ impl Leases {
     fn sweep(&mut self, now: Time) {
         if now >= self.swept + REFUSAL {
             self.swept = now;
+            self.bearers.retain(|_, it| it.paid_until() > now);
             self.leases.retain(|&id, it| {
                 let was_valid = it.grant.is_some();
                 let stays = it.asked.is_some() || now < it.until + REMEMBERED * was_valid.into();
@@ -146,6 +172,10 @@ impl Leases {
                 let grant = Arc::new(grant);
                 if lease.grant.replace(grant.clone()).is_none() {
                     self.strangers.refund(SPACING);
+                    self.bearers
+                        .get_mut(&lease.bearer)
+                        .into_iter()
+                        .for_each(|it| it.refund(MODEST));
                 }
                 (Standing::Valid(grant), asked + LEASE.min(Duration::from_millis(left_ms)))
             }
@@ -177,4 +207,22 @@ impl Leases {
     pub fn deadline(&self) -> Time {
         self.dismissals.front().map_or(Time::NEVER, |it| it.0)
     }
+}
+
+#[test]
+fn one_address_that_makes_tokens_up_keeps_out_no_others() {
+    let mut leases = Leases::default();
+    let (flood, modest) = (Bearer::At(Patron(1)), Bearer::At(Patron(2)));
+    let mut shown = 0_u128;
+    let mut is_asked = |now, bearer| {
+        shown += 1;
+        matches!(leases.look(now, TokenId(shown.to_be_bytes()), bearer), Standing::Pending)
+    };
+    let mut asked = 0;
+    for ms in 0..5000 {
+        let now = Time(0) + Duration::from_millis(ms);
+        asked += (0..20).filter(|_| is_asked(now, flood)).count();
+        assert!(ms % 250 != 0 || is_asked(now, modest) && is_asked(now, Bearer::Member), "{ms}");
+    }
+    assert!((5000..=6000).contains(&asked), "{asked}");
 }

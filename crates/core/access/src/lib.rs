@@ -23,7 +23,7 @@ mod needs;
 
 pub use accounts::{Account, Costs, Usage};
 pub use bills::Bills;
-pub use directory::{DIRECTORIES, Directory, Listed};
-pub use leases::{Leases, Standing};
+pub use directory::{DIRECTORIES, Directory, Listed, Salt};
+pub use leases::{Bearer, LEASE, Leases, Standing};
 pub use meter::Meter;
 pub use needs::{Need, authorise, own_key};

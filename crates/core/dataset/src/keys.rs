@@ -3,9 +3,6 @@
 use crate::{Datasets, Error, File, Kind, Modified, Result, Store, Version, escape};
 use alloc::{format, string::String, vec, vec::Vec};
 
-/// How many names one page may pass through links. A few links can make countless paths.
-const MOST_LINKED: usize = 20_000;
-
 /// Which keys to list.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KeyQuery<'a> {
@@ -117,8 +114,7 @@ impl<S: Store> Datasets<S> {
     ) -> Result {
         let (mut links, prefix) = (self.links(version), query.prefix.as_bytes());
         let Some(first) = name_in(top.as_bytes(), from) else { return Ok(()) };
-        let (mut open, mut linked) =
-            (vec![(Vec::from(top), links.list(links.root(), first).await?)], 0);
+        let mut open = vec![(Vec::from(top), links.list(links.root(), first).await?)];
         while keys.len() < query.most
             && let Some((folder, list)) = open.last_mut()
         {
@@ -130,13 +126,6 @@ impl<S: Store> Datasets<S> {
             let is_asked_for = found.is_folder() && prefix.starts_with(&key);
             if !is_asked_for && !key.starts_with(prefix) {
                 break;
-            }
-            linked += usize::from(found.is_linked);
-            if linked > MOST_LINKED {
-                return Err(Error::Invalid(format!(
-                    "links lead to over {MOST_LINKED} names for one page, up to {}",
-                    escape(&key)
-                )));
             }
             let next = match &found.entry.kind {
                 Kind::File(file) => {

@@ -13,11 +13,18 @@ use selvedge_types::{Bytes, Hash};
 /// As many symbolic links as Linux follows for one name.
 const MOST_LINKS: usize = 40;
 
+/// How many names one answer, or one page of it, may pass. A few links or pages can make countless paths.
+const MOST_STEPS: u32 = 500_000;
+const STEPS_IN_A_TURN: u32 = 256;
+
 /// Follows the links of one version.
 pub struct Links<S> {
     datasets: Datasets<S>,
     version: Version,
     recent: Recent,
+    steps: u32,
+    /// Their count when it last let others run.
+    rested: u32,
 }
 
 /// A file or a folder, and the path by which it was reached.
@@ -83,7 +90,7 @@ pub struct Unlisted<S> {
 impl<S: Store> Datasets<S> {
     /// A version, with its links followed.
     pub fn links(&self, version: Version) -> Links<S> {
-        Links { datasets: self.clone(), version, recent: Recent::default() }
+        Links { datasets: self.clone(), version, recent: Recent::default(), steps: 0, rested: 0 }
     }
 }
 
@@ -93,6 +100,25 @@ impl<S: Store> Links<S> {
         let place = Chain { id: Hash::of(b""), node: self.version.root, depth: 0, before: None };
         let entry = self.version.entry();
         Reached { entry, is_linked: false, place: Arc::new(place), passed: None }
+    }
+
+    /// Renews its budget of steps, for one who has had a page of entries for the last.
+    pub fn begin_page(&mut self) {
+        self.steps = 0;
+    }
+
+    async fn step(&mut self) -> Result {
+        self.steps += 1;
+        if self.steps.abs_diff(self.rested) >= STEPS_IN_A_TURN {
+            self.rested = self.steps;
+            self.datasets.0.let_others_run().await;
+        }
+        match self.steps > MOST_STEPS {
+            true => Err(Error::Invalid(format!(
+                "folders and links lead to over {MOST_STEPS} names for one page; list it as JSON under /d/"
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// What `path` leads to from a folder.
@@ -109,6 +135,7 @@ impl<S: Store> Links<S> {
     /// The entry called `name` in a folder, which may be a link.
     pub async fn stored(&mut self, folder: &Reached, name: &[u8]) -> Result<Option<Entry>> {
         let Kind::Folder(node) = folder.entry.kind else { return Ok(None) };
+        self.step().await?;
         self.datasets.child_among(&mut self.recent, node, name).await
     }
 
@@ -141,12 +168,15 @@ impl<S: Store> Links<S> {
                 if links > MOST_LINKS || target.starts_with(b"/") {
                     return Ok(None);
                 }
+                // Names that a dead end leaves unread have cost their time too.
+                self.steps += (target.len() / 64) as u32;
                 ahead.extend(names(&target).rev().map(|name| target.slice_ref(name)));
             }
             let Some(name) = ahead.pop() else {
                 let kind = found.unwrap_or(Kind::Folder(place.node));
                 return Ok(Some((place, kind)));
             };
+            self.step().await?;
             match (&name[..], &place.before) {
                 _ if found.is_some() => return Ok(None),
                 (b".", _) => {}
@@ -200,6 +230,7 @@ impl<S: Store> Links<S> {
                 return Ok(Some(due));
             }
             let Some(entry) = list.ahead.take() else { return Ok(None) };
+            self.step().await?;
             let is_link = matches!(entry.kind, Kind::Link(_));
             match self.enter(&list.folder, entry).await? {
                 Some(found) if is_link && found.is_folder() => list.waiting.push(found),

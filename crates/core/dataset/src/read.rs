@@ -55,13 +55,6 @@ impl<S: Store> Datasets<S> {
         }
     }
 
-    /// The latest version, if that is no longer this one. A reader of the latest goes on there if it
-    /// misses a chunk, which may have been freed meanwhile.
-    pub async fn successor(&self, dataset: &Dataset) -> Result<Option<Dataset>> {
-        let latest = self.resolve(&dataset.name, None).await?;
-        Ok((latest.version.number != dataset.version.number).then_some(latest))
-    }
-
     /// The version and the entry at an address. It follows no link.
     pub async fn open(&self, address: &Address) -> Result<(Version, Entry)> {
         let version = self.resolve(&address.name, address.version).await?.version;

@@ -28,6 +28,10 @@ pub trait Store: Clone {
     fn basis(&self, name: &str) -> impl Future<Output = Result<Option<Basis>>>;
     /// Lets time pass.
     fn wait(&self, span: Duration) -> impl Future<Output = Result>;
+    /// See [`Fabric::give_way`].
+    fn let_others_run(&self) -> impl Future<Output = ()> {
+        async {}
+    }
     /// See [`Fabric::date`].
     fn dated(&self, version: Version) -> impl Future<Output = Version> {
         async move { version }
@@ -55,6 +59,11 @@ pub trait Fabric: Clone + Send + Sync {
 
     /// Lets time pass.
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send;
+
+    /// Lets others use its thread, amid long work that waits for nothing.
+    fn give_way(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 
     /// Whether a chunk waits while the submitter's other chunks fill a line, or is refused.
     fn waits_for_line(&self) -> bool {
@@ -151,6 +160,10 @@ impl<F: Fabric> Store for F {
     async fn wait(&self, span: Duration) -> Result {
         self.sleep(span).await;
         Ok(())
+    }
+
+    fn let_others_run(&self) -> impl Future<Output = ()> {
+        self.give_way()
     }
 
     fn dated(&self, version: Version) -> impl Future<Output = Version> {

@@ -67,6 +67,11 @@ impl Signed {
         serde_json::from_str(&self.statement).map_or(0, |it: Release| it.serial)
     }
 
+    /// Whether `program` is one of its release's.
+    pub fn has(&self, program: &Program) -> bool {
+        serde_json::from_str(&self.statement).is_ok_and(|it: Release| it.programs.contains(program))
+    }
+
     /// The program for a host of `fabric` with this processor, which has seen the rollout `floor`
     /// finished.
     pub fn admit(

@@ -32,6 +32,22 @@ fn record<'a>(records: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
     split(split(whole.strip_suffix(b"\n")?, b' ')?.1, b'=')
 }
 
+/// Refuses a global header that says something of the entries after it, on which readers of tar differ.
+pub fn check_global(mut records: &[u8]) -> Result<()> {
+    while !records.is_empty() {
+        let (key, _) = record(&mut records).ok_or(Error::other("a pax record is malformed"))?;
+        if matches!(key, b"path" | b"linkpath" | b"mtime" | b"size" | b"SUN.holesdata")
+            || key.starts_with(b"GNU.sparse")
+        {
+            let key = String::from_utf8_lossy(key);
+            return Err(Error::other(format!(
+                "a global pax header sets {key:.40}; set it for each entry, as with {key:.40}:=VALUE"
+            )));
+        }
+    }
+    Ok(())
+}
+
 impl Headers {
     /// `raw` is the last entry's padding, any extensions, and then the entry's `own` header.
     pub fn parse(raw: &[u8], own: &Header, size: u64) -> Result<Headers> {
@@ -86,6 +102,12 @@ impl Headers {
         }
         sparse_path.into_iter().for_each(|path| self.path = path.into());
         Ok(())
+    }
+
+    /// About how many bytes the file has that the archive has not. `own` is the entry's header.
+    pub fn holes(&self, own: &Header) -> Result<u64> {
+        let stored = if own.entry_type().is_gnu_sparse() { own.entry_size()? } else { self.size };
+        Ok(self.sparse_size.unwrap_or(0).max(self.size).saturating_sub(stored))
     }
 
     /// The file, as the lengths of holes and of the data after each. Reads a sparse file's map.

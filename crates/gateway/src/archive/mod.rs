@@ -12,6 +12,10 @@ use tar::EntryType;
 /// The most that an entry's headers may take, since the parser holds them whole.
 const HEADER_BYTES: usize = 1 << 20;
 
+/// The most that the holes of an archive's sparse files may add up to. They cost their sender
+/// nothing, and take about an hour to hash.
+const HOLE_BYTES: u64 = 4 << 40;
+
 /// Where an archive comes from. It never ends, so that one which is cut short is an error.
 struct Input<'a, R> {
     reader: R,
@@ -45,11 +49,23 @@ pub fn build(reader: impl Read, sink: &mut dyn Sink) -> Result<Node> {
     let headers = &RefCell::new(Some(Vec::new()));
     let mut archive = tar::Archive::new(Input { reader, headers });
     let (mut tree, mut buffer) = (TreeBuilder::new(Cuts::STANDARD), vec![0; 256 << 10]);
+    let mut holes = 0_u64;
     for entry in archive.entries().map_err(malformed)? {
         let mut entry = entry.map_err(malformed)?;
-        if entry.header().entry_type() != EntryType::XGlobalHeader {
+        if entry.header().entry_type() == EntryType::XGlobalHeader {
+            let mut records = Vec::new();
+            entry.read_to_end(&mut records).map_err(malformed)?;
+            headers::check_global(&records).map_err(malformed)?;
+        } else {
             let raw = headers.take().unwrap_or_default();
             let own = Headers::parse(&raw, entry.header(), entry.size()).map_err(malformed)?;
+            holes = holes.saturating_add(own.holes(entry.header()).map_err(malformed)?);
+            if holes > HOLE_BYTES {
+                return Err(Error::Invalid(format!(
+                    "the archive's sparse files have over {} TiB of holes; leave out tar's --sparse",
+                    HOLE_BYTES >> 40
+                )));
+            }
             add(&mut tree, &own, &mut entry, &mut buffer, sink)?;
         }
         // With nothing of it left, the next entry's headers follow its padding.
@@ -105,16 +121,5 @@ fn add(
     tree.add(&names, Entry { name, modified, kind }, sink)
 }
 
-#[test]
-fn an_old_archive_marks_a_folder_only_by_its_slash() {
-    let root = |kind| {
-        let mut header = tar::Header::new_old();
-        header.set_entry_type(kind);
-        header.set_size(0);
-        header.set_mode(0o755);
-        let mut archive = tar::Builder::new(Vec::new());
-        archive.append_data(&mut header, "empty/", io::empty()).unwrap();
-        build(&archive.into_inner().unwrap()[..], &mut Vec::new()).unwrap()
-    };
-    assert_eq!(root(EntryType::Regular), root(EntryType::Directory));
-}
+#[cfg(test)]
+mod tests;

@@ -81,7 +81,9 @@ impl Activity {
     pub fn holds_up(&self, resource: Resource) -> bool {
         self.held[resource as usize] > 0
             && match resource {
-                Resource::Replies | Resource::AnonymousReplies => self.is_blocked,
+                Resource::Replies | Resource::AnonymousReplies | Resource::Watches => {
+                    self.is_blocked
+                }
                 Resource::Uploads => self.stage == Stage::Receiving,
                 Resource::Connections => self.is_blocked || self.stage == Stage::Receiving,
             }

@@ -25,7 +25,7 @@ pub struct Ledger {
     all: Held,
     each: Table<Patron, Held>,
     /// When each client was last refused each resource.
-    refused: [Table<Patron, Instant>; 4],
+    refused: [Table<Patron, Instant>; 5],
 }
 
 impl Ledger {

@@ -53,10 +53,12 @@ pub enum Resource {
     /// These count among the replies too.
     AnonymousReplies,
     Uploads,
+    /// The connections that watch. They never end, so they leave a quarter to other requests.
+    Watches,
 }
 
 /// An amount of each resource.
-type Held = [usize; 4];
+type Held = [usize; 5];
 
 /// What a reply answers, which decides how much of the budget it may use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,7 +86,7 @@ impl Connections {
     }
 
     /// Makes room for one more connection of `client`'s, unless all are in use.
-    pub fn admit(&self, client: Patron, is_proxy: bool) -> Option<Arc<Connection>> {
+    pub fn admit(self: &Arc<Self>, client: Patron, is_proxy: bool) -> Option<Place> {
         let mut ledger = lock(&self.ledger);
         let has_room = ledger.make_room(
             (!is_proxy).then_some(client),
@@ -92,7 +94,7 @@ impl Connections {
             1,
             self.budgets.connections,
         );
-        has_room.then(|| ledger.open(client))
+        has_room.then(|| Place { connections: self.clone(), connection: ledger.open(client) })
     }
 
     /// Counts a connection as `client`'s from now on, since a proxy's serves one after another.
@@ -142,10 +144,6 @@ impl Connections {
         self.budgets.reply_bytes
     }
 
-    pub fn remove(&self, connection: &Connection) {
-        lock(&self.ledger).close(connection);
-    }
-
     /// Counts a reply's memory until the result is dropped.
     pub fn charge_reply(
         self: &Arc<Self>,
@@ -153,14 +151,7 @@ impl Connections {
         bytes: usize,
         asked: Asked,
     ) -> Result<Charge, Error> {
-        let budget = self.budgets.reply_bytes;
-        let mut charge = match asked {
-            Asked::Anonymously => {
-                self.charge(to, &[Resource::AnonymousReplies, Resource::Replies], budget)
-            }
-            Asked::ToRead => self.charge(to, &[Resource::Replies], budget),
-            Asked::ToChange => self.charge(to, &[Resource::Replies], budget + budget / 2),
-        };
+        let mut charge = self.for_reply(to, asked);
         match charge.raise_to(bytes) {
             Ok(()) => Ok(charge),
             Err(refusal) if asked == Asked::ToChange => {
@@ -168,6 +159,30 @@ impl Connections {
             }
             Err(refusal) => Err(refusal),
         }
+    }
+
+    fn for_reply(self: &Arc<Self>, to: &Arc<Connection>, asked: Asked) -> Charge {
+        let budget = self.budgets.reply_bytes;
+        match asked {
+            Asked::Anonymously => {
+                self.charge(to, &[Resource::AnonymousReplies, Resource::Replies], budget)
+            }
+            Asked::ToRead => self.charge(to, &[Resource::Replies], budget),
+            Asked::ToChange => self.charge(to, &[Resource::Replies], budget + budget / 2),
+        }
+    }
+
+    /// A watch's place, and an empty charge for its memory.
+    pub fn charge_watch(
+        self: &Arc<Self>,
+        to: &Arc<Connection>,
+        is_stranger: bool,
+    ) -> Result<(Charge, Charge), Error> {
+        let most = self.budgets.connections - self.budgets.connections / 4;
+        let mut place = self.charge(to, &[Resource::Watches], most);
+        place.raise_to(1)?;
+        let asked = if is_stranger { Asked::Anonymously } else { Asked::ToRead };
+        Ok((place, self.for_reply(to, asked)))
     }
 
     /// An empty charge for a request's body.
@@ -182,6 +197,18 @@ impl Connections {
         most: usize,
     ) -> Charge {
         Charge { connections: self.clone(), connection: to.clone(), of, most, bytes: 0 }
+    }
+}
+
+/// A connection's part of its budget, which is freed however its task ends.
+pub struct Place {
+    connections: Arc<Connections>,
+    pub connection: Arc<Connection>,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        lock(&self.connections.ledger).close(&self.connection);
     }
 }
 
@@ -209,7 +236,10 @@ impl Charge {
             let yields = self.bytes == 0 && ledger.must_yield(client, resource, most);
             if yields || !ledger.make_room(Some(client), resource, more, most) {
                 ledger.note_refusal(client, resource);
-                let cause = format!("{what} under way take this gateway's {} MiB", most >> 20);
+                let cause = match resource {
+                    Resource::Watches => format!("this gateway serves at most {most} watches"),
+                    _ => format!("{what} under way take this gateway's {} MiB", most >> 20),
+                };
                 return Err(Error::refused(cause, STALLED));
             }
         }
@@ -233,4 +263,13 @@ impl Drop for Charge {
             lock(&self.connections.ledger).change(&self.connection, lower);
         }
     }
+}
+
+#[tokio::test]
+async fn a_task_that_panics_frees_its_place() {
+    let connections = Arc::new(Connections::new(Budgets { connections: 1, ..Budgets::default() }));
+    let place = connections.admit(Patron(0), false);
+    assert!(connections.is_full());
+    let task = tokio::spawn(async move { place.map(|_place| panic!("on purpose")) });
+    assert!(task.await.is_err() && !connections.is_full());
 }

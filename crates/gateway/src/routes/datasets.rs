@@ -8,6 +8,7 @@ mod folder;
 mod latest;
 mod mirrors;
 pub mod misses;
+pub mod permit;
 pub mod whole;
 
 use super::listing::{self, Row};
@@ -15,7 +16,7 @@ use super::ranges::Rules;
 use super::{Answer, chunks};
 use crate::auth::Granted;
 use crate::catalogs::Catalogs;
-use crate::connections::Connection;
+use crate::connections::{Asked, Connection, lock};
 use crate::error::Error;
 use crate::questions::Asker;
 use crate::reply::{self, Reply};
@@ -34,7 +35,9 @@ use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, Hash, PinId};
 use selvedge_view::View;
-use std::{sync::Arc, time::SystemTime, time::UNIX_EPOCH};
+use std::sync::{Arc, Mutex};
+use std::time::{SystemTime, UNIX_EPOCH};
+use tokio::time::Instant;
 
 const VERSION: HeaderName = HeaderName::from_static("selvedge-version");
 
@@ -59,10 +62,41 @@ pub struct Peer {
     read: chunks::Read,
     is_crowded: bool,
     transfer: Transfer,
-    /// Whether the reader has shown no token.
-    pub is_for_stranger: bool,
+    /// Whether the reader has proved nothing.
+    is_for_stranger: bool,
+    /// Set if it has proved itself by keys for S3.
+    pub signature: Option<crate::salt::Signature>,
+    notes: Arc<Mutex<Notes>>,
     /// Whether it may go by dates. Whoever asks for JSON has the hashes.
     may_be_mirror: bool,
+}
+
+/// What a request has met that binds its reply.
+#[derive(Default)]
+struct Notes {
+    permit: Option<permit::Permit>,
+    /// Until when its versions' dates lie in the future.
+    undated_until: Option<Instant>,
+}
+
+impl Peer {
+    /// Whether the reader may know of a dataset that a catalog has described for it.
+    pub fn may_see(&self, dataset: &Dataset) -> bool {
+        dataset.is_public || !self.is_for_stranger
+    }
+}
+
+/// Every reply about datasets leaves through this. One that may state a date waits for it, but not a
+/// redirect, whose version could be retired meanwhile.
+pub async fn release(datasets: &Datasets<Peer>, reply: Reply) -> Answer {
+    let [leads_on, has_tag, has_date] = [header::LOCATION, header::ETAG, header::LAST_MODIFIED]
+        .map(|it| reply.headers().contains_key(it));
+    let is_undated = leads_on || has_tag && !has_date;
+    let due = lock(&datasets.0.notes).undated_until.filter(|_| !is_undated);
+    if let Some(due) = due {
+        Box::pin(tokio::time::sleep_until(due)).await;
+    }
+    permit::release(datasets, reply).await
 }
 
 impl Fabric for Peer {
@@ -87,6 +121,10 @@ impl Fabric for Peer {
         tokio::time::sleep(span)
     }
 
+    fn give_way(&self) -> impl Future<Output = ()> + Send {
+        tokio::task::yield_now()
+    }
+
     fn waits_for_line(&self) -> bool {
         self.transfer.waits_for_line()
     }
@@ -95,7 +133,7 @@ impl Fabric for Peer {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (version, wait) = version.as_of(now.as_millis() as u64, self.may_be_mirror);
         if !wait.is_zero() {
-            tokio::time::sleep(wait).await;
+            lock(&self.notes).undated_until = Some(Instant::now() + wait);
         }
         version
     }
@@ -121,10 +159,14 @@ impl Fabric for Peer {
     }
 }
 
-pub async fn answer(gateway: &Gateway, on: &Connection, head: &Parts) -> Reply {
-    let mut reply = route(gateway, on, head).await.unwrap_or_else(Error::into_reply);
+pub async fn answer(
+    gateway: &Gateway,
+    on: &Arc<Connection>,
+    head: &Parts,
+    asked: &mut Asked,
+) -> Reply {
+    let mut reply = route(gateway, on, head, asked).await.unwrap_or_else(Error::into_reply);
     confine(&mut reply);
-    caching::keep_apart(&mut reply);
     reply
 }
 
@@ -146,7 +188,9 @@ pub async fn of(gateway: &Gateway, granted: &Granted) -> Result<Datasets<Peer>, 
         read: Operation::Get,
         is_crowded,
         transfer: gateway.transfers.begin(),
-        is_for_stranger: false,
+        is_for_stranger: granted.is_stranger,
+        signature: None,
+        notes: Arc::default(),
         may_be_mirror: true,
     }))
 }
@@ -166,26 +210,26 @@ pub fn confine(reply: &mut Reply) {
     }
 }
 
-async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
+async fn route(gateway: &Gateway, on: &Arc<Connection>, head: &Parts, asked: &mut Asked) -> Answer {
     match head.method {
         Method::GET | Method::HEAD => gateway.begin_transfer(on)?,
         Method::OPTIONS => return Ok(public::preflight()),
         _ => return Err(Error::wrong_method(public::METHODS)),
     }
-    let (granted, mut stranger) = match Granted::to(head, gateway).await {
-        Err(wrong) if head.headers.contains_key(header::AUTHORIZATION) => return Err(wrong),
-        Err(none) => (Granted::STRANGER, Some(none)),
-        Ok(granted) => (granted, None),
-    };
-    on.seat.ask_to_move();
-    let mut datasets = of(gateway, &granted).await?;
-    datasets.0.is_for_stranger = stranger.is_some();
-    datasets.0.may_be_mirror = head.headers.get(header::ACCEPT).is_none_or(|it| it != reply::JSON);
-    if stranger.is_none() {
-        datasets.0.read = chunks::read_for(head);
-    }
+    let (granted, mut refusal) = Granted::or_stranger(head, gateway).await;
     let mut parts = head.uri.path().splitn(5, '/').skip(2);
     let [name, version, path] = [(); 3].map(|()| parts.next().unwrap_or_default());
+    // A stranger's answer to these is another, which a token's holder would take for its own.
+    let differs =
+        || name.is_empty() || file::names_parts(head) || parameter(head, "bundle=").is_some();
+    refusal.take_if(|_| crate::auth::is_meant(head) && differs()).map_or(Ok(()), Err)?;
+    *asked = if granted.is_stranger { Asked::Anonymously } else { Asked::ToRead };
+    on.seat.ask_to_move();
+    let mut datasets = of(gateway, &granted).await?;
+    datasets.0.may_be_mirror = head.headers.get(header::ACCEPT).is_none_or(|it| it != reply::JSON);
+    if !granted.is_stranger {
+        datasets.0.read = chunks::read_for(head);
+    }
     let name = &*super::decode(name)?;
     if name.is_empty() {
         return match mirrors::refuse_list(head, None) {
@@ -193,31 +237,34 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
             None => Box::pin(all(&datasets, head)).await,
         };
     }
-    let asked = if version.is_empty() && path.is_empty() { "latest" } else { version };
-    let reference = Reference::new(name, asked, &Vec::from_iter(percent_decode_str(path)))?;
+    let named = if version.is_empty() && path.is_empty() { "latest" } else { version };
+    let reference = Reference::new(name, named, &Vec::from_iter(percent_decode_str(path)))?;
+    let closed = || refusal.unwrap_or_else(|| permit::closed(name));
+    let is_tagged = reference.has_tag();
     // A stranger learns nothing of a private dataset's tags.
-    let is_closed = stranger.is_some()
-        && reference.has_tag()
-        && datasets.resolve_public(name, None).await?.is_none();
-    stranger.take_if(|_| is_closed).map_or(Ok(()), Err)?;
-    let address = datasets.locate(reference).await?;
+    if is_tagged && permit::open(&datasets, name, None).await?.is_none() {
+        return Err(closed());
+    }
+    let mut address = datasets.locate(reference).await.map_err(|error| match error {
+        // A tag is absent while it is moved, and 404 would pass for a file that the version lacks.
+        selvedge_dataset::Error::NotFound(cause) => Error::invalid(cause),
+        error => error.into(),
+    })?;
     if let Some(refusal) = mirrors::refuse_list(head, Some(&address)) {
         return Ok(refusal);
     }
-    let number = address.version.or(latest::number_in_query(head)?);
-    let resolve = async || match datasets.0.is_for_stranger {
-        true => datasets.resolve_public(name, number).await,
-        false => datasets.resolve(name, number).await.map(Some),
-    };
-    let mut resolved = resolve().await;
-    if matches!(resolved, Ok(None) | Err(selvedge_dataset::Error::Retired(_)))
+    let tagged = address.version.take_if(|_| is_tagged);
+    let number = address.version.or(latest::number_in_query(head)?).or(tagged);
+    let mut opened = permit::open(&datasets, name, number).await;
+    if matches!(opened, Ok(None) | Err(selvedge_dataset::Error::Retired(_)))
         && number.is_none()
         && Box::pin(misses::reopen(&datasets, name)).await?
     {
-        resolved = resolve().await;
+        opened = permit::open(&datasets, name, number).await;
     }
-    let mut dataset = resolved?.ok_or_else(|| stranger.expect("only a stranger is given none"))?;
+    let mut dataset = opened?.ok_or_else(closed)?;
     if super::watches::is_asked(head) {
+        // It asks again for each event.
         return match version.is_empty() {
             true => Box::pin(super::watches::dataset(gateway, on, head, &granted, name)).await,
             false => {
@@ -226,15 +273,16 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
         };
     }
     if version.is_empty() {
-        return Box::pin(versions(&datasets, head, &dataset)).await;
+        return release(&datasets, Box::pin(versions(&datasets, head, &dataset)).await?).await;
     }
     let is_changing = address.version.is_none() || latest::has_led_here(head);
     let mut reply = loop {
-        match in_version(gateway, &datasets, head, &address, &dataset, path).await {
+        match in_version(gateway, &datasets, head, (&address, is_tagged), &dataset, path).await {
+            // Its chunks may have been freed for a later version.
             Err(error) if error.is_broken() && number.is_none() => {
-                let is_open = |it: &Dataset| it.is_public || !datasets.0.is_for_stranger;
-                dataset =
-                    Box::pin(datasets.successor(&dataset)).await?.filter(is_open).ok_or(error)?;
+                let latest = Box::pin(permit::open(&datasets, name, None)).await?;
+                let is_other = |it: &Dataset| it.version.number != dataset.version.number;
+                dataset = latest.filter(is_other).ok_or(error)?;
             }
             answer => break answer?,
         }
@@ -247,15 +295,15 @@ async fn route(gateway: &Gateway, on: &Connection, head: &Parts) -> Answer {
     }
     label(&mut reply, &dataset, is_changing);
     file::name_charset(&mut reply);
-    Ok(reply)
+    release(&datasets, reply).await
 }
 
-/// `path` is as the request has it.
+/// `path` is as the request has it. A tag can move as `latest` does, so its `address` has no number.
 async fn in_version(
     gateway: &Gateway,
     datasets: &Datasets<Peer>,
     head: &Parts,
-    address: &Address,
+    (address, is_tagged): (&Address, bool),
     dataset: &Dataset,
     path: &str,
 ) -> Answer {
@@ -272,6 +320,7 @@ async fn in_version(
         _ => false,
     };
     if is_latest
+        && !is_tagged
         && !is_list
         && kept.is_none_or(|it| dataset.is_mirrored && may_be_stale(it))
         && let Some(reply) =
@@ -280,7 +329,7 @@ async fn in_version(
         return Ok(reply);
     }
     let is_file = kept.map(|it| matches!(it.kind, Kind::File(_)));
-    if is_file.map_or(is_list || !is_latest, |is_file| is_file && is_list) {
+    if is_file.map_or(is_list || !is_latest || is_tagged, |is_file| is_file && is_list) {
         Box::pin(misses::check_absence(datasets, dataset)).await?;
     }
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;
@@ -337,7 +386,7 @@ async fn all(datasets: &Datasets<Peer>, head: &Parts) -> Answer {
         let cause = "some datasets' catalogs are away; ?from= lists the others";
         return Err(Error::refused(cause, Duration::from_secs(1)));
     }
-    found.retain(|it| it.is_public || !datasets.0.is_for_stranger);
+    found.retain(|it| datasets.0.may_see(it));
     let away = Vec::from_iter(away.into_iter().map(letter));
     let next = (!away.is_empty()).then(|| format!("?from={}", escape(&away)));
     let mut reply = listing::reply(head, "datasets", found.iter().map(Row::dataset), next);
@@ -352,7 +401,9 @@ async fn versions(datasets: &Datasets<Peer>, head: &Parts, dataset: &Dataset) ->
     let mut all = datasets.versions(&dataset.name).await?;
     // What came since may have come after the dataset was made private.
     let is_new = |it: &Version| it.number > dataset.version.number;
-    if all.last().is_some_and(is_new) && !downloads::has_access(datasets, &dataset.name).await? {
+    if all.last().is_some_and(is_new)
+        && permit::open(datasets, &dataset.name, None).await?.is_none()
+    {
         all.retain(|it| !is_new(it));
     }
     Ok(listing::reply(head, "versions", all.iter().map(Row::version), None))

@@ -29,7 +29,6 @@ use crate::upload::Upload;
 use crate::{Gateway, origins, public};
 use given::{Given, unless_paused};
 use hyper::body::Incoming;
-use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use percent_encoding::percent_decode_str;
@@ -61,7 +60,11 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let segments = &segments[..count];
     let is_public = gateway.has_public_reads && public::covers(&head.method, segments);
     let is_dataset = segments.first() == Some(&"d");
-    let is_anonymous = (is_public || is_dataset) && !head.headers.contains_key(AUTHORIZATION);
+    let mut asked = if head.method.is_safe() { Asked::ToRead } else { Asked::ToChange };
+    let is_anonymous = is_public && Granted::or_stranger(&head, gateway).await.0.is_stranger;
+    if is_anonymous || is_dataset {
+        asked = Asked::Anonymously;
+    }
     let body = Upload::new(body, gateway.connections.charge_upload(on));
     on.set_transfer(false);
     let page = gateway.page_of(&head);
@@ -69,20 +72,18 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
         _ if let Some(reply) = page.as_ref().and_then(|_| origins::preflight(&head)) => Ok(reply),
         _ if is_dataset => {
             exchange.route = if count > 2 { "dataset_get" } else { "datasets" };
-            Ok(Box::pin(datasets::answer(gateway, on, &head)).await)
+            Ok(Box::pin(datasets::answer(gateway, on, &head, &mut asked)).await)
         }
         true => route_anonymous(gateway, on, &head, segments, &mut exchange.route).await,
         false => route(gateway, on, &head, segments, body, &mut exchange.route).await,
     };
     let answer = given::offer_stamp(gateway, answer).await;
     exchange.is_unfinished = answer.as_ref().is_err_and(|error| error.is_unfinished);
-    let asked = match head.method.is_safe() {
-        _ if is_anonymous => Asked::Anonymously,
-        true => Asked::ToRead,
-        false => Asked::ToChange,
-    };
     let charge = |bytes| gateway.connections.charge_reply(on, bytes, asked);
     let mut reply = reply::charged(answer.unwrap_or_else(Error::into_reply), charge);
+    if head.method == Method::GET && watches::is_asked(&head) {
+        reply = watches::keep_coming(reply);
+    }
     if is_public {
         public::share(&mut reply);
     }
@@ -162,8 +163,9 @@ async fn route(
         }
         ["v1", "s3-keys"] => {
             is("status", "GET", Need::Token)?;
-            let token = crate::auth::token_of(head).expect("it has been checked");
-            let keys = gateway.keyring.tokens.borrow().s3_keys(&token);
+            let token = crate::auth::token_of(head).unwrap_or_default();
+            let salt = Box::pin(gateway.salts.newest()).await?;
+            let keys = gateway.keyring.tokens.borrow().s3_keys(&token, &salt.0);
             // As Amazon's tools take them from a `credential_process`.
             Ok(reply::json(
                 &serde_json::json!({ "Version": 1, "AccessKeyId": keys.id, "SecretAccessKey": keys.secret }),

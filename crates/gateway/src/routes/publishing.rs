@@ -170,7 +170,7 @@ pub async fn publish(
         return Ok(Box::pin(terms.store(&datasets, Files::default())).await?);
     }
     let ((feed, blocks), (cut, chunks)) = (mpsc::channel(2), mpsc::channel(8));
-    let alarm = cut.clone();
+    let (alarm, weak_alarm) = (cut.clone(), cut.downgrade());
     // It waits for its client, so it must not take a thread of a pool.
     let cutter = std::thread::Builder::new().spawn(move || {
         let root = archive::build(Blocks(blocks, Bytes::new()), &mut Cut(cut.clone()));
@@ -195,11 +195,26 @@ pub async fn publish(
         drop((feed, alarm));
         std::future::pending().await
     };
+    // Equal chunks need no request, so nothing else may show that the token has ended.
+    let mut refusal = None;
+    let checking = async {
+        let ended = gateway.keyring.until_refused(granted.access()).await;
+        if let Some(alarm) = weak_alarm.upgrade() {
+            let stop = selvedge_dataset::Error::Invalid(ended.cause().into());
+            refusal = Some((ended, stop.clone()));
+            let _unheard = alarm.send(Err(stop)).await;
+        }
+        std::future::pending().await
+    };
     let published = tokio::select! {
         published = terms.store(&datasets, Archive(chunks)) => published,
         never = feeding => never,
+        never = checking => never,
     };
-    published.map_err(|error| fault.unwrap_or_else(|| error.into()))
+    published.map_err(|error| {
+        let refusal = refusal.filter(|it| it.1 == error).map(|it| it.0);
+        refusal.or(fault).unwrap_or_else(|| error.into())
+    })
 }
 
 pub async fn commit(

@@ -4,16 +4,18 @@
 //! never goes back, and neither the fabric nor a gateway keeps anything that a failover could lose.
 
 use super::Answer;
+use super::datasets::permit;
 use crate::Gateway;
 use crate::auth::{Granted, Keyring};
-use crate::connections::Connection;
+use crate::connections::{Charge, Connection};
 use crate::error::Error;
 use crate::questions::Asker;
-use crate::reply;
+use crate::reply::{self, Reply};
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
+use hyper::StatusCode;
 use hyper::body::Frame;
-use hyper::header::HeaderValue;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::request::Parts;
 use selvedge_dataset::{Catalog, Datasets, Described, Fabric, Store, Version};
 use selvedge_types::operation::{Invocation, Operation, RoleError};
@@ -30,7 +32,10 @@ const LATEST: Duration = Duration::from_millis(512);
 const PULSE: Duration = Duration::from_secs(4);
 /// One whose reads have failed for so long ends, so that its client tries another gateway.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// About what a watch holds, beside an answer.
+/// An `EventSource` waits so long before it asks again.
+const RETRY_MS: u32 = 1000;
+const EVENTS: &str = "text/event-stream";
+/// About what a watch holds, beside its argument and an answer.
 const HELD_BYTES: usize = 16 << 10;
 
 static CLOCK: LazyLock<(Instant, RandomState)> =
@@ -50,10 +55,46 @@ fn event(fields: std::fmt::Arguments, json: &[u8]) -> Vec<u8> {
     format!("{fields}\ndata: ").bytes().chain(data).chain(*b"\n\n").collect()
 }
 
+/// Turns a refusal that may pass into an event, since an `EventSource` gives up at any status but 200.
+pub fn keep_coming(mut reply: Reply) -> Reply {
+    let status = reply.status();
+    if let (StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT, Either::Left(body)) =
+        (status, reply.body())
+    {
+        let error = body.clone().into_inner().unwrap_or_default();
+        let mut error: serde_json::Map<_, _> = serde_json::from_slice(&error).unwrap_or_default();
+        error.insert("status".into(), status.as_u16().into());
+        let end = end(serde_json::Value::from(error).to_string().as_bytes());
+        (*reply.status_mut(), *reply.body_mut()) = (StatusCode::OK, Either::Left(end.into()));
+        reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(EVENTS));
+    }
+    reply
+}
+
+fn end(error: &[u8]) -> Vec<u8> {
+    event(format_args!("retry: {RETRY_MS}\nevent: end"), error)
+}
+
+/// What a watch holds of the gateway's budgets.
+struct Room {
+    _place: Charge,
+    memory: Charge,
+    /// What it holds whatever the answer is.
+    fixed: usize,
+    is_short: bool,
+}
+
+impl Room {
+    /// Makes room for an answer, and for its event.
+    fn fit(&mut self, bytes: usize) -> Result<(), Error> {
+        self.memory.raise_to(self.fixed + 2 * bytes).inspect_err(|_| self.is_short = true)
+    }
+}
+
 /// What is watched.
 trait Subject: Send + 'static {
-    /// The events that are due.
-    fn read(&mut self) -> impl Future<Output = Result<Vec<u8>, Error>> + Send;
+    /// The events that are due. It pays for them before it keeps any.
+    fn read(&mut self, room: &mut Room) -> impl Future<Output = Result<Vec<u8>, Error>> + Send;
 }
 
 struct Method {
@@ -65,7 +106,7 @@ struct Method {
 }
 
 impl Subject for Method {
-    async fn read(&mut self) -> Result<Vec<u8>, Error> {
+    async fn read(&mut self, room: &mut Room) -> Result<Vec<u8>, Error> {
         let query = Operation::Query(self.invocation.clone());
         let (_, answer) = self.asker.execute(query).await?.into_reply()?;
         if self.answer.as_ref() == Some(&answer) {
@@ -79,6 +120,7 @@ impl Subject for Method {
             }
             Err(error) => return Err(error.into()),
         };
+        room.fit(json.len())?;
         let id = format!("{:.32}", Hash::of(&[name.as_bytes(), &json].concat()).to_string());
         let is_new = self.id.replace(id.clone()).is_none_or(|it| it != id);
         self.answer = Some(answer);
@@ -95,13 +137,10 @@ struct Versions {
 }
 
 impl Subject for Versions {
-    async fn read(&mut self) -> Result<Vec<u8>, Error> {
+    async fn read(&mut self, room: &mut Room) -> Result<Vec<u8>, Error> {
         let Versions { datasets, name, .. } = &*self;
-        let latest = match self.is_for_stranger {
-            true => datasets.resolve_public(name, None).await?,
-            false => Some(datasets.resolve(name, None).await?),
-        };
-        let latest = latest.ok_or_else(|| super::datasets::downloads::closed(name))?.version;
+        let latest = permit::ask(datasets, self.is_for_stranger, name, None).await?;
+        let latest = latest.ok_or_else(|| permit::closed(name))?.version;
         let mut new = match self.number {
             Some(had) if had >= latest.number => Vec::new(),
             Some(had) if had + 1 < latest.number => {
@@ -111,27 +150,32 @@ impl Subject for Versions {
         };
         // What came since may have come after the dataset was made private.
         new.retain(|it| it.number <= latest.number);
-        self.number = new.last().map(|it| it.number).or(self.number);
         let json = |it: &Version| serde_json::to_vec(&Described(it)).expect("it is plain data");
-        Ok(new.iter().flat_map(|it| event(format_args!("id: {}", it.number), &json(it))).collect())
+        let events = new.iter().flat_map(|it| event(format_args!("id: {}", it.number), &json(it)));
+        let events = Vec::from_iter(events);
+        room.fit(events.len())?;
+        self.number = new.last().map(|it| it.number).or(self.number);
+        Ok(events)
     }
 }
 
 pub async fn method(
     gateway: &Gateway,
-    on: &Connection,
+    on: &Arc<Connection>,
     head: &Parts,
     granted: &Granted,
     invocation: Invocation,
 ) -> Answer {
     let (phase, asker) = (CLOCK.1.hash_one(&invocation), gateway.asker(Some(granted.access())));
+    // Its buffer may be larger, and each read sends a copy.
+    let held = 3 * invocation.args.len();
     let subject = Method { asker, invocation, answer: None, id: last_id(head).map(String::from) };
-    begin(gateway, on, head, phase, subject).await
+    begin(gateway, on, head, granted, (phase, held), subject).await
 }
 
 pub async fn dataset(
     gateway: &Gateway,
-    on: &Connection,
+    on: &Arc<Connection>,
     head: &Parts,
     granted: &Granted,
     name: &str,
@@ -140,14 +184,15 @@ pub async fn dataset(
     let subject = Versions {
         datasets: Datasets(gateway.asker(Some(granted.access()))),
         name: name.into(),
-        is_for_stranger: crate::auth::token_of(head).is_none(),
+        is_for_stranger: granted.is_stranger,
         number: number.map_err(|_| Error::invalid("Last-Event-ID is not a version's number"))?,
     };
-    begin(gateway, on, head, CLOCK.1.hash_one(name), subject).await
+    begin(gateway, on, head, granted, (CLOCK.1.hash_one(name), 0), subject).await
 }
 
 struct Watch<S> {
     subject: S,
+    room: Room,
     token: Option<String>,
     keyring: Keyring,
     is_closing: Arc<AtomicBool>,
@@ -174,7 +219,7 @@ impl<S: Subject> Watch<S> {
                     self.keyring.check(token).await?;
                     *checked = Instant::now();
                 }
-                self.subject.read().await
+                self.subject.read(&mut self.room).await
             };
             match read.await {
                 Ok(events) if !events.is_empty() => {
@@ -182,6 +227,8 @@ impl<S: Subject> Watch<S> {
                     return Ok(events);
                 }
                 Ok(_) if began.elapsed() >= PULSE => return Ok(b":\n\n".into()),
+                // Its client may find room at another gateway.
+                Err(error) if self.room.is_short => return Err(error),
                 Err(error) if !error.may_pass() || began.elapsed() >= PATIENCE => {
                     return Err(error);
                 }
@@ -193,22 +240,27 @@ impl<S: Subject> Watch<S> {
 
 async fn begin(
     gateway: &Gateway,
-    on: &Connection,
+    on: &Arc<Connection>,
     head: &Parts,
-    phase: u64,
+    granted: &Granted,
+    (phase, held): (u64, usize),
     mut subject: impl Subject,
 ) -> Answer {
     // A peer's removal does not wait for what never ends.
     on.set_transfer(false);
     gateway.check_staying()?;
+    let (_place, memory) = gateway.connections.charge_watch(on, granted.is_stranger)?;
+    let mut room = Room { _place, memory, fixed: HELD_BYTES + held, is_short: false };
+    room.fit(0)?;
     // Some clients show nothing of an answer before its first byte.
-    let first = [&b":\n\n"[..], &subject.read().await?].concat();
-    let mut reply = reply::bytes("text/event-stream", "");
+    let first = [&b":\n\n"[..], &subject.read(&mut room).await?].concat();
+    let mut reply = reply::bytes(EVENTS, "");
     reply.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
-    reply.extensions_mut().insert(reply::Holds((HELD_BYTES + 2 * first.len()) as u64));
+    reply.extensions_mut().insert(reply::Holds(0));
     let watch = Watch {
         subject,
-        token: crate::auth::token_of(head).map(Into::into),
+        room,
+        token: crate::auth::token_of(head).filter(|_| !granted.is_stranger).map(Into::into),
         keyring: gateway.keyring.clone(),
         is_closing: gateway.is_closing.clone(),
         phase,
@@ -218,7 +270,7 @@ async fn begin(
         let (mut watch, mut checked) = state?;
         Some(match watch.next(&mut checked).await {
             Ok(events) => (events, Some((watch, checked))),
-            Err(error) => (event(format_args!("event: end"), &error.json()), None),
+            Err(error) => (end(&error.json()), None),
         })
     });
     let frames = stream::iter([first]).chain(later).map(|it| Ok(Frame::data(Bytes::from(it))));

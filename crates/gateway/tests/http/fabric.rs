@@ -34,6 +34,7 @@ impl Fabric {
     pub async fn start() -> Fabric {
         let (authority, dir) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
         let registry = Registry::stock()
+            .with_role::<selvedge_access::Directory>()
             .with_role::<selvedge_dataset::Catalog>()
             .with_role::<selvedge_rollout::Rollout>();
         let (mut ports, mut members) = (Vec::new(), Vec::new());
@@ -137,6 +138,37 @@ impl Fabric {
 
     pub async fn put(&self, bytes: impl Into<Bytes>) -> Hash {
         self.ask("POST /v1/chunks", bytes).await.json()["hash"].as_str().unwrap().parse().unwrap()
+    }
+
+    /// Opens a server for S3 that takes keys.
+    pub fn serve_s3(&mut self) -> SocketAddr {
+        let (server, listener) =
+            (Server::new(self.gateway().with_s3_keys(true), None), listen(any_port()).unwrap());
+        let address = listener.local_addr().unwrap();
+        server.serve_s3(listener);
+        self.servers.push(server);
+        address
+    }
+
+    /// Publishes files at `target`, which is a name and a query. A text that begins with `->` is a link's.
+    pub async fn publish(&self, target: &str, files: &[(&str, &[u8])]) {
+        let mut archive = tar::Builder::new(Vec::new());
+        for (path, bytes) in files {
+            let mut header = tar::Header::new_gnu();
+            header.set_mode(0o644);
+            header.set_mtime(1);
+            header.set_size(0);
+            if let Some(to) = bytes.strip_prefix(b"->") {
+                header.set_entry_type(tar::EntryType::Symlink);
+                archive.append_link(&mut header, path, str::from_utf8(to).unwrap()).unwrap();
+            } else {
+                header.set_size(bytes.len() as u64);
+                archive.append_data(&mut header, path, *bytes).unwrap();
+            }
+        }
+        let line = format!("POST /v1/datasets/{target}");
+        let answer = self.ask(&line, archive.into_inner().unwrap()).await;
+        assert_eq!(answer.status, 201, "{answer:?}");
     }
 
     pub async fn until(&self, line: &str, done: impl Fn(&Answer) -> bool) {

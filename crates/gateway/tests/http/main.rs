@@ -1,5 +1,6 @@
 //! The gateway, the native client and the live adapters together, on real sockets and files.
 
+mod access;
 mod bad_input;
 mod capped;
 mod certificates;
@@ -7,12 +8,14 @@ mod conditions;
 mod deletion;
 mod fabric;
 mod first_bytes;
+mod fuzz;
 mod late;
 mod lifecycle;
 mod public;
 mod shares;
 mod stalled;
 mod undated;
+mod watches;
 
 use fabric::{Fabric, exchange};
 use selvedge_client::{Client, Options};

@@ -3,6 +3,7 @@
 use super::clients::LARGEST_CLIENT_FRAME;
 use super::link::{Phase, Remote};
 use super::{Arrival, Links, endpoint_of};
+use crate::trust::admission::{self, Barred};
 use crate::trust::{named, proof::Proof, terms, tls};
 use crate::wake::Key;
 use crate::wire::{Hello, Signal, Who, rules};
@@ -160,29 +161,23 @@ impl Links {
         let bad_token = || reject("the token is not one of this fabric's");
         let certificate = tls.peer_certificates().and_then(<[_]>::first);
         let site = hello.site.as_deref().unwrap_or_default();
-        // A peer whose view is old must still be able to dial those that have joined since.
-        let is_newcomer =
-            |name| !link.dialled && self.view.as_ref().is_some_and(|it| it.find(name).is_none());
+        let judge = |name: &str| {
+            admission::judge(self.view.as_deref(), (self.is_removed)(name), name, tls, link.dialled)
+        };
         match &hello.who {
             _ if link.remote.is_some() => Err(reject("a second hello came on one link")),
             _ if hello.rules != rules() => Err(reject(&other_release(hello))),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
                 Err(reject("the certificate is not that of the peer named in the hello"))
             }
-            Who::Peer { name, .. } if self.is_shut_out(name) => {
-                Err(Rejection::Removed(format!("the peer {name} was removed from the fabric")))
-            }
+            Who::Peer { name, .. } if let Err(barred) = judge(name) => Err(match barred {
+                Barred::Removed(cause) => Rejection::Removed(cause),
+                Barred::Expired(cause) => Rejection::Expired(cause),
+            }),
             Who::Peer { name, .. }
                 if !certificate.is_some_and(|it| terms::allows_site(it, site)) =>
             {
                 Err(reject(&format!("the credentials of {name} are for another site")))
-            }
-            Who::Peer { name, .. }
-                if is_newcomer(name) && certificate.is_some_and(terms::has_expired) =>
-            {
-                Err(Rejection::Expired(format!(
-                    "the credentials of {name} expired before it joined: have them issued again"
-                )))
             }
             Who::Peer { name, address } => match link.endpoint {
                 Some(dialled) if self.is_anothers(dialled, name, endpoint_of(hello)) => Err(

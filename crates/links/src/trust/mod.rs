@@ -1,5 +1,6 @@
 //! Who may join a fabric and who may use it.
 
+pub(crate) mod admission;
 mod authority;
 mod credentials;
 mod file;

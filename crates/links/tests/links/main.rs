@@ -3,6 +3,7 @@
 mod claims;
 mod clients;
 mod datagrams;
+mod enquiries;
 mod paths;
 mod quic;
 

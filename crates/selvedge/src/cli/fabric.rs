@@ -240,8 +240,8 @@ impl Session {
         }
         if !sites.is_empty() && !self.output.json {
             eprintln!(
-                "warning: peers of {} are down or cut off. One that runs may go on serving this \
-                 until `selvedge peers` shows it up",
+                "warning: peers of {} are down or cut off. One with --serve-through-cuts may go on \
+                 serving this until `selvedge peers` shows it up",
                 sites.join(", ")
             );
         }

@@ -193,7 +193,11 @@ pub(super) mod revoke {
             let report = json!({ "host": host, "state": "revoked", "peers": peers });
             session.output.print(&report, || match peers.is_empty() {
                 true => format!("no member is on a host called {host}, so check the name. None can join from now on"),
-                false => format!("{host}: revoked, with {}", peers.join(", ")),
+                false => format!(
+                    "{host}: revoked, with {}. All keys for S3 change. It has seen the tokens that \
+                     were sent to its gateways, so rotate, and look at `selvedge token list`",
+                    peers.join(", ")
+                ),
             })
         })
     }

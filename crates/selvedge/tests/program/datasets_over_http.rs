@@ -202,6 +202,30 @@ fn a_long_download_ends_at_a_takedown_or_when_its_dataset_turns_private() {
     }
 }
 
+#[test]
+fn a_named_tokens_download_ends_once_it_may_not_read_the_dataset() {
+    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "1"]);
+    let size = 40_000_000;
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/large"), noise(size)).unwrap();
+    let token = fabric.json(&["token", "create", "t", "--read=own"])["token"].take();
+    for (name, change, goes_on) in [
+        ("obs", &["dataset", "set", "obs", "--private"][..], false),
+        ("own", &["dataset", "set", "own", "--private"], true),
+        ("last", &["dataset", "retire", "last@1"], false),
+    ] {
+        fabric.json(&["dataset", "publish", name, "tree", "--public"]);
+        let mut socket =
+            std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
+        let header = format!("Authorization: Bearer {}", token.as_str().unwrap());
+        write!(socket, "GET /d/{name}/1/large HTTP/1.0\r\n{header}\r\n\r\n").unwrap();
+        socket.read_exact(&mut [0; 12]).unwrap();
+        fabric.json(change);
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        assert_eq!(socket.read_to_end(&mut Vec::new()).unwrap_or(0) > size, goes_on, "{name}");
+    }
+}
+
 fn status_of(fabric: &Fabric, path: &str) -> String {
     ask(fabric, path, "Accept: */*").0[9..12].into()
 }
@@ -249,9 +273,41 @@ fn a_crowd_shares_its_questions_and_each_read_sees_the_last_change() {
     assert_eq!(seen, ["401", "200"].repeat(5));
 }
 
+/// Three peers in three sites, which serve through cuts or not.
+fn in_three_sites(serves_through_cuts: bool) -> Fabric {
+    let option = [("SELVEDGE_PEER_SERVE_THROUGH_CUTS", "true")];
+    let flags = ["--peers", "3", "--sites", "3"];
+    Fabric::up_with(env!("CARGO_BIN_EXE_selvedge"), &flags, &option[..serves_through_cuts.into()])
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_serves_nothing_and_ends_its_downloads() {
+    let (fabric, size) = (in_three_sites(false), 40_000_000);
+    fs::create_dir(fabric.path("tree")).unwrap();
+    fs::write(fabric.path("tree/f"), "text").unwrap();
+    // Equal pieces, which the gateway has once it has sent the first.
+    fs::write(fabric.path("tree/large"), vec![0; size]).unwrap();
+    fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);
+    assert_eq!(status_of(&fabric, "/d/obs/1/f"), "200");
+    assert_eq!(ask(&fabric, "/d/obs/1/large", "Accept: */*").1.len(), size);
+    let mut socket =
+        std::net::TcpStream::connect(fabric.peer(0)["http"].as_str().unwrap()).unwrap();
+    socket.write_all(b"GET /d/obs/1/large HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_exact(&mut [0; 12]).unwrap();
+    (1..3).for_each(|peer| fabric.pause(peer));
+    let status = std::thread::scope(|scope| {
+        let status = scope.spawn(|| status_of(&fabric, "/d/obs/1/f"));
+        std::thread::sleep(std::time::Duration::from_secs(21));
+        status.join().unwrap()
+    });
+    let sent = socket.read_to_end(&mut Vec::new()).unwrap_or(0);
+    (1..3).for_each(|peer| fabric.signal(peer, "CONT"));
+    assert!(status.starts_with('5') && sent < size, "{status}, {sent}");
+}
+
 #[test]
 fn a_site_that_is_cut_off_serves_the_public_versions_that_it_has_served() {
-    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3", "--sites", "3"]);
+    let fabric = in_three_sites(true);
     let bytes = noise(300_000);
     fs::create_dir(fabric.path("tree")).unwrap();
     fs::write(fabric.path("tree/f"), &bytes).unwrap();
@@ -297,7 +353,7 @@ fn whoever_closes_a_version_is_told_of_the_sites_that_have_not_heard() {
 
 #[test]
 fn a_gateway_that_wakes_with_no_line_serves_nothing_that_it_has_not_checked() {
-    let fabric = Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3", "--sites", "3"]);
+    let fabric = in_three_sites(true);
     fs::create_dir(fabric.path("tree")).unwrap();
     fs::write(fabric.path("tree/f"), "text").unwrap();
     fabric.json(&["dataset", "publish", "obs", "tree", "--public"]);

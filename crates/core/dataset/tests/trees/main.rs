@@ -11,6 +11,7 @@ mod mirrored;
 mod quotas;
 mod reading;
 mod released;
+mod served;
 mod sharing;
 mod succession;
 mod unchanged;

@@ -3,7 +3,7 @@
 use super::PeerState;
 use crate::parking::{Arrival, Parking};
 use alloc::vec::Vec;
-use selvedge_access::{Need, Standing, authorise, own_key};
+use selvedge_access::{Bearer, Need, Standing, authorise, own_key};
 use selvedge_holder::caller::Caller;
 use selvedge_net::PathMessage;
 use selvedge_types::net::{Access, Frame, Protocol};
@@ -44,9 +44,9 @@ fn request_in(frame: &Frame) -> Option<OpId> {
 }
 
 impl PeerState {
-    fn standing(&mut self, cx: &Cx, id: TokenId) -> Standing {
+    fn standing(&mut self, cx: &Cx, id: TokenId, bearer: Bearer) -> Standing {
         match &mut self.data_plane {
-            Some(data_plane) => data_plane.tokens().0.check(cx, id),
+            Some(data_plane) => data_plane.tokens().0.check(cx, id, bearer),
             None => Standing::Unknown("the peer has no view yet".into()),
         }
     }
@@ -54,7 +54,8 @@ impl PeerState {
     /// Says whether `access` still holds. If not, the frame has been refused, or waits.
     pub(super) fn vet(&mut self, cx: &mut Cx, arrival: &Arrival, access: Access) -> bool {
         let Access::Named(id) = access else { return true };
-        let refusal = match self.standing(cx, id) {
+        let bearer = if arrival.access == Access::Peer { Bearer::Member } else { Bearer::Unplaced };
+        let refusal = match self.standing(cx, id, bearer) {
             Standing::Valid(_) => return true,
             Standing::Pending if cx.now < arrival.until && self.vetting.frames.has_room() => {
                 self.vetting.frames.park(Arrival { frame: arrival.frame.clone(), ..*arrival });
@@ -88,7 +89,8 @@ impl PeerState {
 
     /// Tells the adapter what a token allows.
     pub(super) fn identify(&mut self, cx: &mut Cx, op: OpId, id: TokenId) {
-        let outcome = match self.standing(cx, id) {
+        let bearer = op.patron().map_or(Bearer::Unplaced, |it| Bearer::At(it.address()));
+        let outcome = match self.standing(cx, id, bearer) {
             Standing::Pending => return self.vetting.askers.push((op, id)),
             Standing::Valid(grant) => {
                 Ok(Done::Report(serde_json::to_vec(&*grant).expect("a grant is plain data").into()))

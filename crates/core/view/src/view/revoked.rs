@@ -30,6 +30,11 @@ impl View {
         self.body.is_revoked(name)
     }
 
+    /// How many hosts are revoked. Within one history it never falls.
+    pub fn revocations(&self) -> u64 {
+        self.body.revoked.len() as u64
+    }
+
     /// The members of the roster that are on `host`.
     pub fn peers_on(&self, host: &str) -> Vec<PeerId> {
         let is_scenario = is_scenario(self.body.members.iter());

@@ -1,22 +1,16 @@
-//! Ends a download that would no longer be allowed to begin.
+//! Ends the download of a file that is taken down.
 
-use super::Peer;
 use crate::error::Error;
 use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt, TryStreamExt};
-use selvedge_dataset::{Datasets, File};
+use futures_util::{StreamExt, TryStreamExt};
 use selvedge_live::PeerHandle;
 use selvedge_types::operation::Failure;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 use selvedge_view::View;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 /// How long a check holds.
 const CHECKED: Duration = Duration::from_secs(2);
-
-/// How long a download waits to hear whether its dataset is still public. A catalog that is away
-/// changes no setting, so the download then goes on until the next check.
-const CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 type Parts = BoxStream<'static, Result<Bytes, Error>>;
 
@@ -62,38 +56,4 @@ pub fn until(
             }
         }
     })
-}
-
-/// The `pieces` of a file of the dataset `name`, for as long as their reader may have them.
-pub fn of_dataset(
-    datasets: &Datasets<Peer>,
-    name: &str,
-    file: &File,
-    pieces: impl Stream<Item = selvedge_dataset::Result<Bytes>> + Send + 'static,
-) -> Parts {
-    let parts = until_takedown(datasets.0.handle.clone(), file.ban(), pieces.err_into().boxed());
-    while_allowed(datasets, name, parts)
-}
-
-/// `parts`, until their reader loses access to the dataset `name`.
-pub fn while_allowed(datasets: &Datasets<Peer>, name: &str, parts: Parts) -> Parts {
-    let (datasets, name) = (datasets.clone(), name.to_owned());
-    checked(parts, move || {
-        let (datasets, name) = (datasets.clone(), name.clone());
-        async move {
-            match timeout(CATALOG_WAIT, has_access(&datasets, &name)).await {
-                Ok(Ok(false)) => Err(closed(&name)),
-                _ => Ok(()),
-            }
-        }
-    })
-}
-
-pub fn closed(name: &str) -> Error {
-    Failure::Forbidden(format!("{name} is no longer public")).into()
-}
-
-/// Whether the reader has a token, or the dataset is still public.
-pub async fn has_access(datasets: &Datasets<Peer>, name: &str) -> selvedge_dataset::Result<bool> {
-    Ok(!datasets.0.is_for_stranger || datasets.resolve_public(name, None).await?.is_some())
 }

@@ -61,7 +61,7 @@ pub async fn reply(
                 stated.iter().filter(|it| is_asked && (goes_by_date || it.0 == header::ETAG));
             let names = Vec::from_iter(names.flat_map(|it| it.1.to_str().map(String::from)));
             let wanted = ranges::wanted(head, &names, file.bytes(), rules)?;
-            send(datasets, head, dataset, entry, file, wanted).await?
+            send(datasets, head, entry, file, wanted).await?
         }
     };
     reply.headers_mut().extend(stated);
@@ -93,7 +93,6 @@ pub fn window(datasets: &Datasets<Peer>, reply: &mut Reply) -> usize {
 pub async fn send(
     datasets: &Datasets<Peer>,
     head: &Parts,
-    dataset: &Dataset,
     entry: &Entry,
     file: &File,
     wanted: Vec<Range<u64>>,
@@ -117,7 +116,7 @@ pub async fn send(
         *reply.body_mut() = Either::Left(Full::new(body));
         return Ok(reply);
     }
-    let mut pieces = read(datasets, dataset, file, parts, &mut reply).fuse();
+    let mut pieces = read(datasets, file, parts, &mut reply).fuse();
     let first = if is_whole { pieces.try_next().await? } else { None };
     if first.as_deref().is_some_and(shows_utf8) {
         reply.extensions_mut().insert(Utf8);
@@ -128,7 +127,6 @@ pub async fn send(
 /// Ranges of a file, each after its text, as the body of `reply`.
 pub fn read(
     datasets: &Datasets<Peer>,
-    dataset: &Dataset,
     file: &File,
     parts: Vec<(String, Range<u64>)>,
     reply: &mut Reply,
@@ -140,12 +138,8 @@ pub fn read(
         let text = stream::iter((!text.is_empty()).then(|| Ok(text.into())));
         async move { datasets.read(&file, range, window).await.map(|pieces| text.chain(pieces)) }
     };
-    downloads::of_dataset(
-        datasets,
-        &dataset.name,
-        file,
-        stream::iter(parts).then(open).try_flatten(),
-    )
+    let pieces = stream::iter(parts).then(open).try_flatten().err_into().boxed();
+    downloads::until_takedown(datasets.0.handle.clone(), file.ban(), pieces)
 }
 
 /// Marks the whole of a file whose first piece shows it to be UTF-8. ASCII shows nothing.
@@ -174,8 +168,11 @@ pub fn name_charset(reply: &mut Reply) {
 
 /// Whether the request is for what its reader needs to check a range.
 pub fn wants_parts(datasets: &Datasets<Peer>, head: &Parts) -> bool {
-    (head.uri.query() == Some("parts") || parameter(head, "parts=").is_some())
-        && !datasets.0.is_for_stranger
+    names_parts(head) && !datasets.0.is_for_stranger
+}
+
+pub fn names_parts(head: &Parts) -> bool {
+    head.uri.query() == Some("parts") || parameter(head, "parts=").is_some()
 }
 
 /// Describes a file, or gives one of its chunk lists, which a named token can't read by hash. A file

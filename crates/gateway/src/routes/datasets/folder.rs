@@ -41,7 +41,7 @@ pub async fn reply(
         && let Some(found) = links.reach(&folder, b"index.html").await?
         && let Kind::File(file) = &found.entry.kind
     {
-        return index(datasets, head, dataset, file).await;
+        return index(datasets, head, file).await;
     }
     let (mut entries, follows) = (Vec::new(), parameter(head, FOLLOW).is_some());
     if let (true, Kind::Folder(node)) = (listing::is_json(head) && !follows, &folder.entry.kind) {
@@ -81,6 +81,7 @@ pub async fn followed(
     most: usize,
 ) -> Result<Vec<Entry>, Error> {
     let mut entries = Vec::new();
+    links.begin_page();
     while entries.len() < most
         && let Some(found) = links.next(list).await?
     {
@@ -89,13 +90,12 @@ pub async fn followed(
     Ok(entries)
 }
 
-async fn index(datasets: &Datasets<Peer>, head: &Parts, dataset: &Dataset, file: &File) -> Answer {
+async fn index(datasets: &Datasets<Peer>, head: &Parts, file: &File) -> Answer {
     datasets.check_not_banned(file).await?;
     let mut reply = listing::reply(head, "", std::iter::empty(), None);
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("text/html"));
     reply.headers_mut().insert(CONTENT_LENGTH, (file.bytes() + TO_LIST.len() as u64).into());
-    let page =
-        file::read(datasets, dataset, file, vec![(String::new(), 0..file.bytes())], &mut reply);
+    let page = file::read(datasets, file, vec![(String::new(), 0..file.bytes())], &mut reply);
     files::stream(head, file.hash(), reply, page.chain(stream::iter([Ok(TO_LIST.into())])).boxed())
         .await
 }

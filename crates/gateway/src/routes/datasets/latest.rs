@@ -1,4 +1,4 @@
-//! `latest` has no bytes of its own, since a copy is put together from many requests.
+//! Neither `latest` nor a tag has bytes of its own, since a copy is put together from many requests.
 
 use super::parameter;
 use crate::error::Error;
@@ -42,7 +42,8 @@ pub fn lead(to: &str, value: &str) -> Reply {
 /// A redirect won't do, since crawlers look for a list's names under the address that they asked for.
 pub fn refuse_list(head: &Parts, address: &Address, dataset: &Dataset, path: &str) -> Reply {
     let (name, number) = (&dataset.name, dataset.version.number);
-    let cause = format!("latest/ can change between requests, so read /d/{name}/{number}/");
+    let moving = head.uri.path().split('/').nth(3).unwrap_or_default();
+    let cause = format!("{moving}/ can change between requests, so read /d/{name}/{number}/");
     let mut reply = Error::invalid(&cause).into_reply();
     if listing::wants_page(head) {
         let to = numbered(address, dataset, path);

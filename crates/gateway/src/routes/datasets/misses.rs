@@ -2,7 +2,7 @@
 //!
 //! Its versions come and go with each miss. So `latest` leads to no number, but to the file's edition.
 
-use super::{Peer, downloads, file, parameter};
+use super::{Peer, downloads, file, parameter, permit};
 use crate::error::Error;
 use crate::questions::Asker;
 use crate::reply::{self, Reply};
@@ -77,12 +77,12 @@ pub async fn reply(
         }
         Some(Found::Coming(edition)) => (dataset.clone(), None, edition),
         Some(Found::Kept(dataset, entry)) => {
-            let edition = Edition::of(&entry).expect("it is a file");
+            let edition = Edition::of(&entry).ok_or_else(changed)?;
             (dataset, Some(entry), edition)
         }
     };
-    if !dataset.is_public && datasets.0.is_for_stranger {
-        return Err(downloads::closed(&dataset.name));
+    if !datasets.0.may_see(&dataset) {
+        return Err(permit::closed(&dataset.name));
     }
     let leaf = address.path.rsplit(|&it| it == b'/').next().unwrap_or_default();
     let mut reply = match &kept {
@@ -94,7 +94,7 @@ pub async fn reply(
             super::latest::lead(&format!("./{}", escape(leaf)), &format!("={}", edition.mark))
         }
         _ => {
-            let mut reply = send(reader, head, &dataset, kept, edition, leaf).await?;
+            let mut reply = send(reader, head, kept, edition, leaf).await?;
             reply.headers_mut().insert(header::ETAG, reply::header(etag(edition.mark)));
             file::name_as(&mut reply, leaf);
             reply
@@ -107,7 +107,6 @@ pub async fn reply(
 async fn send(
     reader: Reader<Peer, Asker>,
     head: &Parts,
-    dataset: &Dataset,
     kept: Option<Entry>,
     edition: Edition,
     leaf: &[u8],
@@ -121,7 +120,7 @@ async fn send(
     }
     let wanted = |rules| ranges::wanted(head, &[etag(edition.mark)], edition.bytes, rules);
     if let Some(entry @ Entry { kind: Kind::File(it), .. }) = &kept {
-        return file::send(&datasets, head, dataset, entry, it, wanted(Rules::Web)?).await;
+        return file::send(&datasets, head, entry, it, wanted(Rules::Web)?).await;
     }
     let (mut reply, range) = ranges::begin(wanted(Rules::Files)?.pop(), edition.bytes);
     reply
@@ -130,6 +129,5 @@ async fn send(
     let pieces =
         reader.read(edition, range, file::window(&datasets, &mut reply)).err_into().boxed();
     let pieces = downloads::until(datasets.0.handle.clone(), |view| view.takedowns() > 0, pieces);
-    let pieces = downloads::while_allowed(&datasets, &dataset.name, pieces);
     files::stream(head, edition.mark, reply, pieces).await
 }

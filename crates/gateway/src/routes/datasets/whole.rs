@@ -1,6 +1,6 @@
 //! Lists all of a large folder in one answer. HTML can't say that it is only a part.
 
-use super::{PAGE, Peer, downloads, folder};
+use super::{PAGE, Peer, folder};
 use crate::connections::lock;
 use crate::error::Error;
 use crate::routes::{Answer, files, listing};
@@ -72,7 +72,6 @@ pub async fn reply(
         reply.headers_mut().insert(CONTENT_LENGTH, length.into());
     }
     let parts = html(datasets.links(version), folder).await?;
-    let parts = downloads::while_allowed(datasets, &dataset.name, parts);
     files::stream(head, version.root.hash, reply, parts).await
 }
 

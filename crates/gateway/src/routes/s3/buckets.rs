@@ -44,11 +44,7 @@ pub async fn list(
     }
     rests.extend((away != 0).then_some(Rest { catalogs: away, after }));
     let start = prefix.as_deref().unwrap_or_default();
-    all.retain(|it| {
-        (it.is_public || !datasets.0.is_for_stranger)
-            && *it.name > *after
-            && it.name.starts_with(start)
-    });
+    all.retain(|it| datasets.0.may_see(it) && *it.name > *after && it.name.starts_with(start));
     let most = max_buckets.map_or(usize::MAX, |it| it.max(1) as usize);
     if all.len() > most {
         rests.insert(0, Rest { catalogs: catalogs & !away, after: &all[most - 1].name });

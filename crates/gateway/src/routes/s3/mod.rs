@@ -9,7 +9,7 @@ mod objects;
 mod service;
 mod signatures;
 
-use super::datasets::{self, Peer};
+use super::datasets::{self, Peer, permit};
 use crate::auth::Granted;
 use crate::connections::{Asked, Connection};
 use crate::error::Error;
@@ -48,9 +48,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let answer = route(gateway, on, &head, &mut asked).await;
     let charge = |bytes| gateway.connections.charge_reply(on, bytes, asked);
     let charged = |reply| reply::try_charged(reply, charge).map_err(failed);
-    let mut reply = answer
-        .and_then(charged)
-        .unwrap_or_else(|error| whole(error.to_http_response().expect("an error can be written")));
+    let mut reply = answer.and_then(charged).unwrap_or_else(written);
     datasets::confine(&mut reply);
     gateway.metrics.observe(exchange, &head.method, reply)
 }
@@ -67,16 +65,27 @@ async fn route(
         _ => Err(s3_error!(AccessDenied, "S3 is read-only; use `selvedge dataset publish`"))?,
     }
     on.seat.ask_to_move();
-    let granted = match Box::pin(signatures::signer(gateway, head)).await? {
-        Signer::Refused(answer) => return Ok(whole(answer)),
-        Signer::Stranger => None,
-        Signer::Holder(granted) => Some(granted),
+    let (granted, signature, refusal) = match Box::pin(signatures::signer(gateway, head)).await {
+        Ok(Signer::Holder(granted, signature)) => (granted, Some(signature), None),
+        Ok(Signer::Stranger) => (Granted::STRANGER, None, None),
+        Ok(Signer::Refused(answer)) => (Granted::STRANGER, None, Some(whole(answer))),
+        Err(error) => (Granted::STRANGER, None, Some(written(error))),
     };
-    let mut datasets = datasets::of(gateway, granted.as_ref().unwrap_or(&Granted::STRANGER))
-        .await
-        .map_err(failed)?;
-    datasets.0.is_for_stranger = granted.is_none();
-    *asked = if granted.is_some() { Asked::ToRead } else { Asked::Anonymously };
+    let mut datasets = datasets::of(gateway, &granted).await.map_err(failed)?;
+    datasets.0.signature = signature;
+    *asked = if granted.is_stranger { Asked::Anonymously } else { Asked::ToRead };
+    let answer = read(&datasets, head).await;
+    let status = answer.as_ref().map_or_else(S3Error::status_code, |it| Some(it.status()));
+    // Keys that fail read what is public, since a proxy may have changed what they signed. But a
+    // stranger's list of buckets would pass for theirs.
+    let lists_buckets = head.uri.path().trim_matches('/').is_empty();
+    match refusal.filter(|_| lists_buckets || status == Some(StatusCode::FORBIDDEN)) {
+        Some(refusal) => Ok(refusal),
+        None => datasets::release(&datasets, answer?).await.map_err(failed),
+    }
+}
+
+async fn read(datasets: &Datasets<Peer>, head: &Parts) -> S3Result<Reply> {
     let matters = |pair: &&str| {
         let pair = pair.to_ascii_lowercase();
         !pair.is_empty()
@@ -88,7 +97,7 @@ async fn route(
     let [bucket, key] = [(); 2].map(|()| parts.next().unwrap_or_default());
     let is_aspect = |pair: &&str| ASPECTS.contains(&pair.split('=').next().unwrap_or_default());
     if !key.is_empty() && !query.iter().any(is_aspect) {
-        return objects::get(&datasets, head, bucket, &Vec::from_iter(percent_decode_str(key)))
+        return objects::get(datasets, head, bucket, &Vec::from_iter(percent_decode_str(key)))
             .await;
     }
     // A list of buckets would pass for an empty list of keys.
@@ -104,8 +113,10 @@ async fn route(
         .uri(format!("{}?{}", head.uri.path(), query.join("&")))
         .header("x-amz-object-attributes", "ETag")
         .body(Body::empty());
-    let service =
-        S3ServiceBuilder::new(Service { datasets, is_for_rclone: is_from(head, "rclone/") });
+    let service = S3ServiceBuilder::new(Service {
+        datasets: datasets.clone(),
+        is_for_rclone: is_from(head, "rclone/"),
+    });
     let answer = service::quietly(service, unsigned.map_err(|_| s3_error!(InvalidURI))?).await?;
     let is_hushed = [StatusCode::BAD_REQUEST, StatusCode::GONE].contains(&answer.status())
         && may_be_walk(head, &query);
@@ -154,11 +165,15 @@ async fn open(
     bucket: &str,
     version: Option<u64>,
 ) -> S3Result<Option<Dataset>> {
-    use selvedge_dataset::Error::{Invalid, NotFound};
-    let found = match datasets.0.is_for_stranger {
-        true => datasets.resolve_public(bucket, version).await,
-        false => datasets.resolve_if(bucket, version, |_| true).await,
-    };
+    use selvedge_dataset::Error::{Invalid, NotFound, Retired};
+    let mut found = permit::open(datasets, bucket, version).await;
+    if let Err(NotFound(_) | Retired(_)) = found {
+        // A name with no version is no bucket.
+        let latest = || permit::open(datasets, bucket, None);
+        if version.is_none() || matches!(latest().await, Err(NotFound(_) | Retired(_))) {
+            found = Ok(None);
+        }
+    }
     match found {
         Ok(None) | Err(Invalid(_)) => Err(denied()),
         Err(NotFound(_)) => Ok(None),
@@ -176,10 +191,19 @@ fn denied() -> S3Error {
 /// A parser of XML reads a bare carriage return in a key as a line feed.
 fn whole(answer: HttpResponse) -> Reply {
     answer.map(|body| {
-        let xml = body.bytes().expect("only objects are streamed");
+        let xml = body.bytes().unwrap_or_default();
         let escaped = Vec::from_iter(xml.split(|&byte| byte == b'\r')).join(&b"&#13;"[..]);
         Either::Left(Full::new(escaped.into()))
     })
+}
+
+fn written(error: S3Error) -> Reply {
+    let status = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+    whole(error.to_http_response().unwrap_or_else(|_| {
+        let mut bare = HttpResponse::new(Body::empty());
+        *bare.status_mut() = status;
+        bare
+    }))
 }
 
 fn failed(error: impl Into<Error>) -> S3Error {

@@ -278,6 +278,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
                 || s3.is_some_and(|it| it.ip().is_loopback())
                 || options.allow_plain_http == Some(true),
         )
+        .serving_through_cuts(options.serve_through_cuts == Some(true))
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::new(gateway, tls);

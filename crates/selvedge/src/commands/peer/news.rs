@@ -27,7 +27,7 @@ const SILENCE: Duration = Duration::from_secs(60);
 enum Request {
     /// Gives the host's finished release, if its view rules and wire version are after these.
     ReleaseAfter(u16, u8),
-    /// Gives its bytes.
+    /// Gives the bytes of one of that release's programs.
     Program(Program),
 }
 
@@ -74,16 +74,18 @@ impl News {
                 let release = self.release.borrow().clone().filter(|_| is_later);
                 timeout(SILENCE, stream.write_all(&serde_json::to_vec(&release)?)).await??;
             }
-            Request::Program(program) => read_program(&self.peer, &program, stream).await?,
+            Request::Program(program) => {
+                let is_shipped = self.release.borrow().as_ref().is_some_and(|it| it.has(&program));
+                ensure!(is_shipped, "that is no program of the finished release");
+                read_program(&self.peer, &program, stream).await?
+            }
         }
         Ok(timeout(SILENCE, stream.shutdown()).await??)
     }
 
     async fn check(&self, enquiry: &Enquiry) -> Result<()> {
-        let (view, name) = (self.peer.visit(|it| it.peer().view().cloned()).await, &enquiry.peer);
-        let is_out = view.flatten().is_some_and(|it| it.was_removed(name) || it.is_revoked(name));
-        ensure!(!is_out, "the peer {name} was removed from the fabric");
-        Ok(())
+        let view = self.peer.visit(|it| it.peer().view().cloned()).await;
+        enquiry.admit(view.context("it has stopped")?.as_deref())
     }
 
     async fn ask(&self, address: SocketAddr, request: &Request) -> Result<Enquiry> {

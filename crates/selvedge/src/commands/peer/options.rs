@@ -73,6 +73,12 @@ pub struct Options {
     // journal entry.
     #[arg(long, env = "SELVEDGE_PEER_PUBLIC_READS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub public_reads: Option<bool>,
+    /// While cut off from most peers, goes on serving the public, numbered versions that it has served.
+    // Gains readers at a site whose line is down. Off, since it then serves what is retired, taken down
+    // or made private during the cut. Turn it on where that matters less than the outage. See
+    // journal/bugs/access/several-checks-of-access.md.
+    #[arg(long, env = "SELVEDGE_PEER_SERVE_THROUGH_CUTS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    pub serve_through_cuts: Option<bool>,
     /// Lets web pages of these origins, such as https://app.example or *, call the gateway with a token.
     // Gains dashboards that are served elsewhere. Off, since any page that a user on your network opens
     // could then reach the gateway. Turn it on for your own pages. See journal/decisions/disks/watches.md.
@@ -159,6 +165,7 @@ impl Options {
             https_key: self.https_key.or(beside(file.https_key)),
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
             public_reads: self.public_reads.or(file.public_reads),
+            serve_through_cuts: self.serve_through_cuts.or(file.serve_through_cuts),
             private_origins: self.private_origins.or(file.private_origins),
             allow_origin: self.allow_origin.or(file.allow_origin),
             proxies: self.proxies.or(file.proxies),
