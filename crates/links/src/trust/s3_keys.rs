@@ -20,6 +20,11 @@ impl S3Keys {
     /// How each id begins.
     pub const PREFIX: &str = "SELVEDGE";
 
+    /// Whether `id` is as long as a token's could be.
+    pub fn may_be_id(id: &str) -> bool {
+        [0, 2 * size_of::<TokenId>()].map(|it| S3Keys::PREFIX.len() + MARK + it).contains(&id.len())
+    }
+
     fn derive(digest: blake3::Hash, named: Option<TokenId>, salt: &[u8; 32]) -> S3Keys {
         let digest = blake3::keyed_hash(salt, digest.as_bytes());
         let hex = |context, rest: &str| {
@@ -70,7 +75,7 @@ fn keys_last_until_the_end_of_a_rotation_and_no_lower_token_gives_a_named_ones()
     {
         let keys = old.s3_keys(token, salt);
         let (found, whose) = during.s3_keys_of(&keys.id, salt).unwrap();
-        assert!(found.secret == keys.secret && whose == access);
+        assert!(found.secret == keys.secret && whose == access && S3Keys::may_be_id(&keys.id));
         assert!(after.s3_keys_of(&keys.id, salt).is_none());
         assert!(old.s3_keys_of(&keys.id, &[2; 32]).is_none());
         assert!(old.s3_keys(token, &[2; 32]).secret != keys.secret);

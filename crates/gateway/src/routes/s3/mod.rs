@@ -71,7 +71,10 @@ async fn route(
         Ok(Signer::Refused(answer)) => (Granted::STRANGER, None, Some(whole(answer))),
         Err(error) => (Granted::STRANGER, None, Some(written(error))),
     };
-    let mut datasets = datasets::of(gateway, &granted).await.map_err(failed)?;
+    let mut datasets = match datasets::of(gateway, &granted).await {
+        Ok(datasets) => datasets,
+        Err(error) => return refusal.ok_or_else(|| failed(error)),
+    };
     datasets.0.signature = signature;
     *asked = if granted.is_stranger { Asked::Anonymously } else { Asked::ToRead };
     let answer = read(&datasets, head).await;

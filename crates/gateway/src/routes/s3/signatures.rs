@@ -23,13 +23,15 @@ pub enum Signer {
     Refused(HttpResponse),
 }
 
+fn unknown() -> s3s::S3Error {
+    s3_error!(InvalidAccessKeyId, "ask /v1/s3-keys for this token's present keys")
+}
+
 struct Secrets(TokenDigests, Hash);
 
 #[async_trait::async_trait]
 impl S3Auth for Secrets {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        let unknown =
-            || s3_error!(InvalidAccessKeyId, "ask /v1/s3-keys for this token's present keys");
         Ok(self.0.s3_keys_of(id, &self.1.0).ok_or_else(unknown)?.0.secret.into())
     }
 }
@@ -91,6 +93,8 @@ pub async fn signer(gateway: &Gateway, head: &Parts) -> S3Result<Signer> {
             AccessDenied,
             "this peer takes keys only with HTTPS, or --allow-plain-http"
         ));
+    } else if !S3Keys::may_be_id(&id) {
+        return Err(unknown());
     }
     let mut signature = gateway.salts.signature().await.map_err(failed)?;
     let (tokens, signed) = (gateway.keyring.tokens.borrow().clone(), Arc::<OnceLock<_>>::default());
