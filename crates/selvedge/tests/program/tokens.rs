@@ -140,7 +140,7 @@ async fn a_token_reaches_only_what_it_names_until_it_is_revoked() {
     assert!(rest.len() < 40_000_000, "the download went on");
     for refusal in [
         client.invoke(read).await.unwrap_err().to_string(),
-        http(&fabric, &token, "GET /d/weather-eu/1/note"),
+        http(&fabric, &token, "GET /d/shared/1/note"),
         String::from_utf8(as_weather(&fabric, "dataset list").output().unwrap().stderr).unwrap(),
     ] {
         assert!(refusal.contains("the token weather has been revoked"), "{refusal}");
