@@ -400,3 +400,21 @@ def test_a_group_shares_a_mirror(mirror: Mirror, tmp_path: Path) -> None:
         assert sorted(waiting) == ([b"%d" % (turn - 1), b"same"] if turn else [])
     fetch_as(mirror, 1234).check_returncode()
     assert contents(mirror.copy) == contents(tree.parent)
+
+
+@pytest.mark.parametrize("command", [["cp", "-a"], ["mv"]])
+@pytest.mark.parametrize("is_by_python", [False, True])
+def test_an_edit_that_takes_another_files_note_along_is_kept(
+    fabric: Fabric, tmp_path: Path, command: list[str], is_by_python: bool
+) -> None:
+    mirror = Mirror(fabric, tmp_path / "copy")
+    mirror.publish({"today": b"monday", "d/base": b"default", "d/other": b"1"})
+    if is_by_python:
+        Client.local(fabric.folder).datasets.fetch("obs", mirror.copy)
+    else:
+        run(*mirror.words())
+    run(*command, str(mirror.copy / "today"), str(mirror.copy / "d/base"))
+    mirror.update(files := {"today": b"tuesday", "d/base": b"default", "d/other": b"2"})
+    found = mirror.files()
+    assert [it for path, it in found.items() if path.startswith(SHELF)] == [b"monday"]
+    assert found.items() >= files.items()

@@ -119,3 +119,14 @@ def test_plain_http_lists_folders_and_takes_dots(fabric: Fabric) -> None:
     with closing(HTTPConnection(fabric.peers[0]["http"])) as connection:
         connection.request("GET", "/d/obs/1/./g/../g/b")
         assert connection.getresponse().read() == b"2"
+
+
+def test_an_open_file_is_pickled_with_its_version(fabric: Fabric) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    datasets.publish("obs", {"a": b"1111"})
+    system = SelvedgeFileSystem(folder=fabric.folder)
+    with system.open("obs/a") as file:
+        file.seek(1)
+        datasets.publish("obs", {"a": b"2222"})
+        system.refresh()
+        assert pickle.loads(pickle.dumps(file)).read() == b"111"

@@ -209,3 +209,13 @@ def test_a_timer_makes_no_version_of_the_same_bytes_with_new_times(
     assert b"".join(datasets.read("obs@1/a")) == b"Monday"
     (tree / "a.csv").chmod(0o755)
     assert datasets.publish("obs", tree, keep=2) == 3
+
+
+def test_a_tree_whose_paths_pass_the_systems_limit_is_fetched(
+    fabric: Fabric, tmp_path: Path
+) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    datasets.publish("obs", {"/".join(["n" * 50] * 200): b"deep"})
+    datasets.fetch("obs", tmp_path / "copy")
+    found = subprocess.check_output(["find", tmp_path / "copy", "-type", "f", "-printf", "%d %s"])
+    assert found == b"200 4"

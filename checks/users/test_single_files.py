@@ -12,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+import urllib3
 from selvedge_client import Client, SelvedgeError
 
 from .conftest import LIMIT_S, PROGRAM, Fabric, needs_root
@@ -95,3 +96,20 @@ def test_get_closes_its_file_before_it_shows_it(fabric: Fabric, tmp_path: Path) 
         events = watch.read(4096)
     # A name this short is padded to 16 bytes.
     assert [kind for (kind,) in struct.iter_unpack("4xI24x", events)] == [closed, renamed]
+
+
+def test_get_keeps_a_replaced_files_acl(fabric: Fabric, tmp_path: Path) -> None:
+    name, acl = Client.local(fabric.folder).put(b"new"), "system.posix_acl_access"
+    (path := tmp_path / "file").write_bytes(b"old")
+    # The owner, one more user, the group, the mask and the others.
+    rules = [(1, 6, -1), (2, 4, 1234), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    value = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in rules)
+    os.setxattr(path, acl, value)
+    run(PROGRAM, "get", name, "-o", str(path), f"--dir={fabric.folder}")
+    assert (path.read_bytes(), os.getxattr(path, acl)) == (b"new", value)
+
+
+def test_the_tail_of_a_resumed_upload_is_no_file(fabric: Fabric) -> None:
+    headers = {"Authorization": f"Bearer {fabric.token}", "Content-Range": "bytes 4-7/8"}
+    answer = urllib3.request("POST", f"{fabric.url(0)}/v1/files", body=b"tail", headers=headers)
+    assert (answer.status, b"Content-Range" in answer.data) == (400, True)

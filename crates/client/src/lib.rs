@@ -19,7 +19,7 @@ mod files;
 mod recency;
 mod tokens;
 
-pub use datasets::{Fetched, Leftovers, OnDisk, Puts};
+pub use datasets::{Fetched, Leftovers, OnDisk, Puts, pass_on_access};
 pub use selvedge_access::Listed as ListedToken;
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
 pub use selvedge_role::Control;

@@ -5,7 +5,7 @@ use crate::error::Error;
 use futures_util::{Stream, stream};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_ENCODING, TRANSFER_ENCODING};
+use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE, TRANSFER_ENCODING};
 use hyper::{HeaderMap, StatusCode};
 use selvedge_types::{Bytes, Duration};
 use std::{sync::Arc, time::Instant};
@@ -113,8 +113,12 @@ impl Upload {
     }
 }
 
-/// Refuses a body in a coding that hyper leaves on it, which would be stored still coded.
+/// Refuses a body in a coding that hyper leaves on it, which would be stored still coded, and one
+/// that is only a part, which would be stored as the whole.
 pub fn check_codings(headers: &HeaderMap) -> Result<(), Error> {
+    if headers.contains_key(CONTENT_RANGE) {
+        return Err(Error::invalid("no upload can be resumed, so send it with no Content-Range"));
+    }
     for (header, plain, status) in [
         (TRANSFER_ENCODING, "chunked", StatusCode::NOT_IMPLEMENTED),
         (CONTENT_ENCODING, "identity", StatusCode::UNSUPPORTED_MEDIA_TYPE),

@@ -4,11 +4,13 @@ import ctypes
 import os
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import CancelledError
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
 from urllib.parse import unquote_to_bytes
+
+from blake3 import blake3
 
 from .errors import WrongAnswerError
 
@@ -20,6 +22,9 @@ SYNCED_AT_ONCE = {0xEF53, 0x58465342, 0x9123683E, 0xF2F52010, 0x01021994}
 
 # So few files are synced one by one, since the whole disk's sync waits for other programs' writes.
 FEW = 32
+
+# No system refuses a path of this length.
+PATH_BYTES = 1000
 
 
 class Copy:
@@ -39,27 +44,28 @@ class Copy:
         # So no path leaves the root, or passes a link.
         if name in (b"", b".", b"..") or above not in self._folders or inner.startswith(b"/"):
             raise WrongAnswerError(f"no folder has the path {inner!r}")
-        path = self._root + b"/" + inner
-        if entry["type"] == "folder":
-            os.mkdir(path)
-            self._folders[inner] = _time(entry)
-        elif entry["type"] == "link":
-            os.symlink(unquote_to_bytes(entry["target"]), path)
-            os.utime(path, ns=(_time(entry),) * 2, follow_symlinks=False)
-        else:
-            self._files.append(inner)
+        with _near(self._root + b"/" + inner) as (folder, path):
+            if entry["type"] == "folder":
+                os.mkdir(path, dir_fd=folder)
+                self._folders[inner] = _time(entry)
+            elif entry["type"] == "link":
+                os.symlink(unquote_to_bytes(entry["target"]), path, dir_fd=folder)
+                os.utime(path, ns=(_time(entry),) * 2, dir_fd=folder, follow_symlinks=False)
+            else:
+                self._files.append(inner)
         return inner
 
     def write(self, inner: bytes, entry: Entry, parts: Iterable[bytes]) -> None:
         """Writes a file that has been added."""
-        path, mode = self._root + b"/" + inner, 0o777 if entry["executable"] else 0o666
-        with self._lock:
+        mode = 0o777 if entry["executable"] else 0o666
+        with self._lock, _near(self._root + b"/" + inner) as (folder, path):
             self._check()
-            file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+            file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode, dir_fd=folder)
         try:
             # With this note, `selvedge dataset fetch` can tell the file from an edit.
             with suppress(AttributeError, OSError):
-                os.setxattr(file, "user.selvedge.fetched", entry["hash"].encode())
+                note = entry["hash"] + blake3(inner).hexdigest(6)
+                os.setxattr(file, "user.selvedge.fetched", note.encode())
             for part in parts:
                 self._check()
                 left = memoryview(part)
@@ -67,7 +73,11 @@ class Copy:
                     left = left[os.write(file, left) :]
         finally:
             os.close(file)
-        os.utime(path, ns=(_time(entry),) * 2)
+        self._set_time(inner, _time(entry))
+
+    def _set_time(self, inner: bytes, nanos: int) -> None:
+        with _near(self._root + b"/" + inner) as (folder, path):
+            os.utime(path, ns=(nanos, nanos), dir_fd=folder)
 
     def _check(self) -> None:
         if self._is_closed:
@@ -82,10 +92,21 @@ class Copy:
         """Gives the folders their times, and returns the paths that have yet to be synced."""
         for inner, nanos in self._folders.items():
             if nanos is not None:
-                os.utime(self._root + b"/" + inner, ns=(nanos, nanos))
+                self._set_time(inner, nanos)
         if len(self._folders) + len(self._files) > FEW and _sync_disk(self._root):
             return []
         return [self._root + b"/" + it for it in (*self._folders, *self._files)]
+
+
+@contextmanager
+def _near(path: bytes) -> Iterator[tuple[int | None, bytes]]:
+    """An open folder and the rest of `path` from there, which is short enough for the system."""
+    with ExitStack() as opened:
+        folder = None
+        while len(path) > PATH_BYTES and (cut := path.rfind(b"/", 1, PATH_BYTES)) > 0:
+            folder, path = os.open(path[:cut], os.O_RDONLY, dir_fd=folder), path[cut + 1 :]
+            opened.callback(os.close, folder)
+        yield folder, path
 
 
 def _time(entry: Entry) -> int:
@@ -110,7 +131,8 @@ def _sync_disk(path: bytes) -> bool:
 
 def sync(path: bytes) -> None:
     """Syncs one file or folder."""
-    descriptor = os.open(path, os.O_RDONLY)
+    with _near(path) as (folder, rest):
+        descriptor = os.open(rest, os.O_RDONLY, dir_fd=folder)
     try:
         os.fsync(descriptor)
     finally:

@@ -146,13 +146,18 @@ class SelvedgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", **options: Any) -> "_Reader":
         if mode != "rb":
             raise OSError(errno.EROFS, "use datasets.publish or datasets.commit", path)
-        return _Reader(self, path, self._file(path), **options)
+        return _Reader(self, path, **options)
 
 
 class _Reader(AbstractBufferedFile):  # type: ignore[misc]
-    def __init__(self, system: SelvedgeFileSystem, path: str, file: File, **options: Any) -> None:
-        self._file = file
-        super().__init__(system, path, **(options | {"size": file.size}))
+    def __init__(self, system: SelvedgeFileSystem, path: str, **options: Any) -> None:
+        self._address = system.resolve(path)
+        self._file = system._file(path)
+        super().__init__(system, path, **(options | {"size": self._file.size}))
+
+    def __reduce__(self) -> tuple[Callable[..., object], tuple[object, ...]]:
+        """A copy reads the same version, though its path may stand for another by now."""
+        return _reopen, (self.fs, self._address, self.loc)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return b"".join(self._file.read(start, end))
@@ -167,6 +172,12 @@ def _entry(folder: str, entry: Info) -> Info:
 
 def _folder(name: str) -> Info:
     return {"name": name, "type": "directory", "size": 0}
+
+
+def _reopen(system: SelvedgeFileSystem, address: str, position: int) -> _Reader:
+    reader = _Reader(system, address)
+    reader.seek(position)
+    return reader
 
 
 def _restore(

@@ -153,7 +153,7 @@ struct Survey<'a> {
 impl Survey<'_> {
     fn origin(&self, folder: &Folder, path: &[u8], stat: &Stat, entry: &Entry) -> Origin {
         let (Some(notes), name) = (self.notes, &entry.name) else { return Origin::Fetch };
-        let has_note = |file| notes.has(&file, path, content_of(&entry.kind));
+        let noted = |file| notes.origin(&file, path, content_of(&entry.kind));
         let is_noted = || self.unnoted.as_ref().is_some_and(|it| !it.covers(path));
         match &entry.kind {
             kind if *kind == *UNLIKE_ANY => Origin::User,
@@ -167,7 +167,7 @@ impl Survey<'_> {
                     _ => Origin::Unknown,
                 }
             }
-            _ if folder.read(name).is_ok_and(has_note) => Origin::Fetch,
+            _ if let Some(origin) = folder.read(name).ok().and_then(noted) => origin,
             _ if is_noted() || folder.time_to_birth(name).is_some_and(Ordering::is_ge) => {
                 Origin::User
             }

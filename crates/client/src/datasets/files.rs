@@ -1,4 +1,4 @@
-//! Passes on who may use a file that a fetch replaces.
+//! Passes on who may use a file that is replaced.
 
 use rustix::fs::{Stat, XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use std::fs::{File, Permissions};

@@ -16,6 +16,7 @@ mod swaps;
 mod writers;
 
 pub use fetch::Fetched;
+pub use files::pass_on_access;
 pub use leftovers::Leftovers;
 pub use puts::Puts;
 pub use source::OnDisk;

@@ -2,7 +2,7 @@
 //!
 //! A note is an extended attribute of its file. Those that the disk refuses go into one list.
 
-use super::copy::Scope;
+use super::copy::{Origin, Scope};
 use super::folder::{Folder, unfinished_name};
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use selvedge_types::Hash;
@@ -12,7 +12,8 @@ use std::io::{BufRead, BufReader, Result, Write};
 use std::os::fd::AsFd;
 use std::sync::Mutex;
 
-/// Has the file's hash in hex. The Python client sets it too.
+/// Has the file's hash in hex, and then its path's mark, since `cp -a` and `mv` take it along. The
+/// Python client sets it too. Earlier releases left the mark out.
 const ATTRIBUTE: &str = "user.selvedge.fetched";
 
 /// The list's name, in the folder that is fetched into.
@@ -56,9 +57,10 @@ fn line(path: &[u8], content: Hash) -> String {
     Hash::of(&[path, &content.0].concat()).to_string()
 }
 
-fn has_attribute(on: impl AsFd, name: &str, value: &str) -> bool {
-    let mut found = [0; 64];
-    fgetxattr(on, name, &mut found).is_ok_and(|bytes| &found[..bytes] == value.as_bytes())
+fn attribute(on: impl AsFd, name: &str) -> Option<String> {
+    let mut found = [0; 64 + MARK_BYTES];
+    let bytes = fgetxattr(on, name, &mut found).ok()?;
+    String::from_utf8(found[..bytes].into()).ok()
 }
 
 fn set_attribute(on: impl AsFd, name: &str, value: &str) -> bool {
@@ -94,18 +96,23 @@ impl Notes {
         self.list.as_ref().map(|list| work(&mut list.lock().unwrap())).unwrap_or_default()
     }
 
-    pub fn has(&self, file: &File, path: &[u8], content: Hash) -> bool {
-        has_attribute(file, ATTRIBUTE, &content.to_string())
+    /// Who has put a file at `path`, or `None` if no note has its content.
+    pub fn origin(&self, file: &File, path: &[u8], content: Hash) -> Option<Origin> {
+        let note = attribute(file, ATTRIBUTE).unwrap_or_default();
+        let place = note.strip_prefix(&content.to_string());
+        let is_fetched = place.is_some_and(|it| it.is_empty() || it == mark(path))
             || self.with_list(|list| {
                 let line = line(path, content);
                 list.lines.extend(list.unmatched.take(&line));
                 list.lines.contains(&line)
-            })
+            });
+        // Another path's may also be from a fetch into a folder above or below.
+        if is_fetched { Some(Origin::Fetch) } else { place.map(|_| Origin::Unknown) }
     }
 
     /// If it fails, a later fetch only can't tell that the file is not the user's.
     pub fn add(&self, root: &Folder, file: &File, path: &[u8], content: Hash) {
-        if set_attribute(file, ATTRIBUTE, &content.to_string()) {
+        if set_attribute(file, ATTRIBUTE, &format!("{content}{}", mark(path))) {
             return;
         }
         self.with_list(|list| {
@@ -119,7 +126,7 @@ impl Notes {
 
     /// What lacks notes, once a fetch has gone through the whole folder and noted all that it could.
     pub fn exceptions(&self, root: &Folder) -> Option<Unnoted> {
-        let is_complete = has_attribute(root, &self.dataset, "all")
+        let is_complete = attribute(root, &self.dataset).is_some_and(|it| it == "all")
             || self.with_list(|list| list.lines.contains(&self.dataset));
         is_complete.then(|| {
             let (name, mut value) = (self.left(), [0; LEFT_BYTES]);

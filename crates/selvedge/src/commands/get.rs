@@ -3,13 +3,13 @@
 use crate::Program;
 use crate::cli::{Fabric, Session, output};
 use anyhow::{Context, Result, ensure};
-use selvedge_client::Client;
+use selvedge_client::{Client, pass_on_access};
 use selvedge_types::Hash;
 use selvedge_types::file::{ChunkList, Part};
 use serde_json::json;
 use std::fs::{File, Permissions};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tokio::io::AsyncWrite;
@@ -73,9 +73,7 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
         return fetch(client, list, sink).await;
     }
     let path = path.canonicalize().or_else(|_| std::path::absolute(path)).with_context(cannot)?;
-    // New bytes don't run as the old ones' owner, as after any user's write.
-    let kept = existing.as_ref().map(|old| Permissions::from_mode(old.mode() & 0o777));
-    let mode = kept.clone().unwrap_or(Permissions::from_mode(0o666));
+    let mode = Permissions::from_mode(if existing.is_some() { 0o600 } else { 0o666 });
     let folder = path.parent().with_context(cannot)?;
     // From here on a signal ends the command through its error, which deletes the draft.
     let (mut interrupt, mut terminate) =
@@ -88,11 +86,10 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     let draft =
         tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
     let (file, draft) = draft.into_parts();
-    // The umask applies only to a new file.
-    kept.map_or(Ok(()), |it| file.set_permissions(it)).with_context(cannot)?;
-    if let Some(old) = existing {
-        // Only root may give a file away, but a group's member may keep it in the group.
-        _ = (fchown(&file, None, Some(old.gid())), fchown(&file, Some(old.uid()), None));
+    if let Ok(old) = rustix::fs::stat(&path) {
+        let open = File::open(&path).ok();
+        let mode = pass_on_access(open.as_ref(), &old, &file, old.st_mode & 0o100 != 0);
+        file.set_permissions(Permissions::from_mode(mode)).with_context(cannot)?;
     }
     let mut file = tokio::fs::File::from_std(file);
     tokio::select! {

@@ -1,0 +1,19 @@
+# A fetch's note went with its file, and five more faults of clients
+
+An independent test of the clients and connectors found these.
+
+| How it showed | Cause | Mend |
+|---|---|---|
+| After `cp -a today baseline` in a copy, the next fetch destroyed that edit | The note had only the content's hash, and `cp -a` and `mv` take it along | It has a mark of its path too |
+| `get -o` dropped a file's ACL, which opened the file to its group | It had its own, weaker copy of what `fetch` does | Both call `pass_on_access` |
+| An open fsspec file that was pickled after `refresh()` mixed two versions | It was opened again by its unresolved path | It keeps the resolved address |
+| `curl -C` stored a file's tail, with 201 | `Content-Range` was ignored | 400 |
+| Python could not fetch paths of over 4,096 bytes | It gave the system whole paths | It opens a folder on the way |
+
+**A wrong guess.** A note of another path seemed proof of an edit. But a fetch of one folder into its place in a larger copy makes such notes too. So that file counts as unknown: it is replaced if a kept version has it, and otherwise moved to `.selvedge-replaced`.
+Notes of earlier releases have no mark, and are believed as before until their files are replaced.
+
+**Still open.** `s3cmd sync` keeps a changed file of the same size, since it compares only sizes when a tag is no MD5. Amazon's tags are that only for uploads in parts.
+A true MD5 would have to be stored with each file, and a false one makes other tools report damage.
+
+**Tests.** The last in `test_fetching_folders.py`, `test_fsspec.py` and `test_python_datasets.py`, and the last two in `test_single_files.py`.
