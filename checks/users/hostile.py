@@ -85,6 +85,8 @@ class Handler(BaseHTTPRequestHandler):
         self.server.asked[self.command, path] += 1
         if top == "notice.html":
             self.answer(200, NOTICE, HTML)
+        elif top == "outage":
+            self.answer(200, b"Back soon", {"Content-Type": "text/plain"})
         elif "list-type" in query:
             self.keys(query)
         elif path.endswith("/") or not path:
@@ -166,6 +168,8 @@ class Handler(BaseHTTPRequestHandler):
             return self.answer(404)
         if "file's notice" in habits:
             return self.answer(302, b"", {"Location": "/notice.html"})
+        if "plain notice" in habits:
+            return self.answer(307, b"", {"Location": "/outage"})
         if "notice in place" in habits:
             return self.answer(200, NOTICE, HTML)
         if "gzip" in habits:
@@ -181,11 +185,14 @@ class Handler(BaseHTTPRequestHandler):
             reads = origin.asked["GET", path]
             is_cut = "always cut" in habits or (path == FILE and reads % 3 == 1)
             return self.write(data[: 1000 + reads] if is_cut else data)
-        first = 0
+        first, headers["Accept-Ranges"] = 0, "bytes"
         if self.headers["If-Range"] == tag(data):
             first = int(self.headers["Range"].removeprefix("bytes=").rstrip("-"))
             headers["Content-Range"] = f"bytes {first}-{len(data) - 1}/{len(data)}"
         self.begin(206 if first else 200, headers | {"Content-Length": str(len(data) - first)})
+        while self.has("slow") and self.command == "GET" and first < len(data) - 1000:
+            self.write(data[first : (first := first + 1000)])
+            time.sleep(0.1)
         breaks = self.command == "GET" and (
             "breaks" in habits or ("stalls" in habits and not first)
         )

@@ -21,6 +21,7 @@ BEARABLE = {"pages": [*BOTH, ["moved", "based"]], "bucket": [*BOTH, ["markers"]]
 BODIES = {
     "missing file": "is listed, but the origin says that there is no such file",
     "file's notice": "redirects to the page /notice.html",
+    "plain notice": "redirects to the page /outage",
     "notice in place": "a web page comes in its place",
     "gzip": "compressed with gzip",
     "always cut": "came cut short",
@@ -164,6 +165,21 @@ def test_a_download_ends_with_its_order(fabric: Fabric, order: str) -> None:
         ask(fabric, "mirror", "sync", "obs")
         until(lambda: not endless.streams)
         assert versions(fabric, "obs") == [sound.files]
+
+
+def test_slow_downloads_make_way_at_their_host(fabric: Fabric) -> None:
+    with hostile() as origin, ThreadPoolExecutor(7) as pool:
+        large = {f"{it}.bin": random.randbytes(2_000_000) for it in range(7)}
+        origin.files, origin.habits = large | {"small": b"1"}, {"slow"}
+        add(fabric, "obs", origin, "pages", "--on-miss", "--max-size=1GB", "--public")
+        reads = pool.map(lambda it: get(fabric, "obs", it), large)
+        try:
+            until(lambda: all(origin.asked["GET", it] for it in large))
+            until(lambda: get(fabric, "obs", "small") == (200, b"1"))
+            assert origin.sent < 7_000_000
+        finally:
+            origin.habits = set()
+        assert [it[1] for it in reads] == list(large.values())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -4,8 +4,8 @@ use crate::budget::Charge;
 use crate::requests::{Requests, Turns, fault, leaf, root_cause};
 use futures_util::stream;
 use reqwest::header::{
-    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, HeaderMap,
-    HeaderName, IF_RANGE, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
+    ACCEPT_RANGES, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG,
+    HeaderMap, HeaderName, IF_RANGE, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
 use reqwest::{Method, Response, StatusCode, Version};
 use selvedge_mirror::{Body, Fault, Validator};
@@ -20,6 +20,8 @@ const LISTING_SPAN: Duration = Duration::from_secs(600);
 const UNSTATED_SPAN: Duration = Duration::from_secs(6 * 3600);
 /// The seconds before each try to resume a body that has got no further.
 const RESUMES: [u64; 4] = [0, 1, 2, 4];
+/// After this a body makes way for requests that wait at its host, if it can resume.
+const TURN: Duration = Duration::from_secs(5);
 /// The longest pause that a body waits out.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
@@ -37,7 +39,7 @@ const CODINGS: [(&str, &[&str]); 7] = [
 /// An answer whose body has yet to be read.
 pub struct Answer {
     pub response: Response,
-    pub _turns: Turns,
+    pub turns: Turns,
 }
 
 /// What follows the last dot of a name, in lower case.
@@ -135,6 +137,9 @@ impl Answer {
             requests: requests.clone(),
             proof: proof.map(String::from),
             may_be_page: self.is_html() && is_data(&asked),
+            takes_ranges: proof.is_some()
+                && validator.bytes.is_some()
+                && self.items(ACCEPT_RANGES).any(|it| it == "bytes"),
             answer: Some(self),
             began: Instant::now(),
             asked,
@@ -165,22 +170,19 @@ impl Answer {
     }
 }
 
-/// Whether a name is that of a known sort of file which is no web page, nor a program that makes one.
+/// Whether a name has an ending, which is neither a web page's nor that of a program that makes one.
 pub fn is_data(url: &Url) -> bool {
-    const PROGRAMS: [&str; 7] = ["php", "asp", "aspx", "jsp", "pl", "cgi", "cfm"];
-    const DATA: [&str; 9] = ["parquet", "zst", "h5", "grib", "grib2", "npy", "npz", "whl", "jsonl"];
+    const PROGRAMS: [&str; 10] =
+        ["php", "asp", "aspx", "ashx", "jsp", "do", "action", "pl", "cgi", "cfm"];
     let is_page = String::from_utf8_lossy(&leaf(url)).to_ascii_lowercase().contains("htm");
-    ending(url).is_some_and(|it| {
-        let is_known = mime_guess::from_ext(&it).first_raw().is_some_and(|it| !it.contains("html"));
-        !is_page && !PROGRAMS.contains(&&*it) && (is_known || DATA.contains(&&*it))
-    })
+    !is_page && ending(url).is_some_and(|it| !PROGRAMS.contains(&&*it))
 }
 
 fn begins_as_page(bytes: &[u8]) -> bool {
-    let start = bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(bytes).trim_ascii_start();
-    let begins =
-        |it: &str| start.get(..it.len()).is_some_and(|s| s.eq_ignore_ascii_case(it.as_bytes()));
-    ["<!doctype html", "<html", "<head", "<body", "<h1", "<title"].into_iter().any(begins)
+    let start = String::from_utf8_lossy(&bytes[..bytes.len().min(1024)]).to_ascii_lowercase();
+    let start = start.trim_start_matches('\u{feff}').trim_start();
+    let tags = ["<!doctype html", "<html", "<head>", "<body", "<h1"];
+    start.starts_with('<') && tags.iter().any(|it| start.contains(it))
 }
 
 struct Download {
@@ -190,6 +192,7 @@ struct Download {
     validator: Validator,
     /// What `If-Range` is given.
     proof: Option<String>,
+    takes_ranges: bool,
     /// Whether it is called a web page, though its name says otherwise.
     may_be_page: bool,
     began: Instant,
@@ -200,6 +203,20 @@ impl Download {
     async fn next(&mut self) -> Result<Option<Bytes>, Fault> {
         let mut pauses = RESUMES.into_iter().map(Duration::from_secs);
         self.requests.budget.room().await;
+        let may_pause =
+            self.takes_ranges && self.read > 0 && Some(self.read) < self.validator.bytes;
+        if let Some(answer) = self.answer.take_if(|it| may_pause && it.turns.is_wanted_after(TURN))
+        {
+            let host = answer.turns.host.clone();
+            drop(answer);
+            if self.resume(&mut pauses.clone()).await.is_none() {
+                host.note_no_resume();
+                return Err(fault(
+                    &self.asked,
+                    "it made way for another request, and did not resume",
+                ));
+            }
+        }
         while let Some(answer) = &mut self.answer {
             let broken = match answer.response.chunk().await {
                 Ok(Some(bytes)) => return self.admit(bytes).map(Some),

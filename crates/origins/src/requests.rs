@@ -3,12 +3,14 @@
 use crate::addresses::{self, PublicNames};
 use crate::answer::{Answer, ending};
 use crate::budget::Budget;
+use futures_util::FutureExt;
 use percent_encoding::percent_decode_str;
 use reqwest::header::{ACCEPT_ENCODING, HeaderMap, LOCATION};
 use reqwest::{Client, Method, StatusCode, redirect::Policy};
-use selvedge_mirror::Fault;
+use selvedge_mirror::{Fault, Validator};
 use std::collections::HashMap;
 use std::error::Error;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,10 +30,13 @@ const HOSTS: usize = 1024;
 #[derive(Default)]
 pub struct Hosts(Mutex<HashMap<url::Origin, Arc<Host>>>);
 
-struct Host {
+pub struct Host {
     turns: Arc<Semaphore>,
     /// One fewer, so that a look at a file never waits for whole downloads.
     bodies: Arc<Semaphore>,
+    /// Each request that waits for one of those holds a clone.
+    queue: Arc<()>,
+    may_resume: AtomicBool,
     quiet_until: Mutex<Instant>,
 }
 
@@ -39,21 +44,23 @@ impl Hosts {
     fn of(&self, url: &Url) -> Arc<Host> {
         let new = || {
             let [turns, bodies] = [REQUESTS, REQUESTS - 1].map(|it| Semaphore::new(it).into());
-            Host { turns, bodies, quiet_until: Instant::now().into() }.into()
+            let (queue, may_resume) = (Arc::default(), true.into());
+            Host { turns, bodies, queue, may_resume, quiet_until: Instant::now().into() }.into()
         };
         let mut all = self.0.lock().expect("nothing panics with it");
         if all.len() > HOSTS {
-            all.retain(|_, it| {
-                let is_idle =
-                    Arc::strong_count(it) == 1 && it.turns.available_permits() == REQUESTS;
-                !is_idle || it.quiet_ms(Duration::ZERO) > 0
-            });
+            all.retain(|_, it| Arc::strong_count(it) > 1 || it.quiet_ms(Duration::ZERO) > 0);
         }
         all.entry(url.origin()).or_insert_with(new).clone()
     }
 }
 
 impl Host {
+    /// Has no other body make way, since it might never arrive.
+    pub fn note_no_resume(&self) {
+        self.may_resume.store(false, Relaxed);
+    }
+
     /// How long it is to be left alone, now that it has asked for `more`.
     fn quiet_ms(&self, more: Duration) -> u64 {
         let (mut until, now) =
@@ -76,7 +83,19 @@ pub struct Requests {
 }
 
 /// What a request holds until its answer has been read.
-pub type Turns = Vec<OwnedSemaphorePermit>;
+pub struct Turns {
+    pub host: Arc<Host>,
+    since: Instant,
+    _permits: Vec<OwnedSemaphorePermit>,
+}
+
+impl Turns {
+    /// Whether it has lasted `span`, and another request waits.
+    pub fn is_wanted_after(&self, span: Duration) -> bool {
+        let Host { queue, may_resume, .. } = &*self.host;
+        Arc::strong_count(queue) > 1 && may_resume.load(Relaxed) && self.since.elapsed() > span
+    }
+}
 
 /// Names `url` without its query, which may have a signature.
 pub fn fault(url: &Url, why: impl std::fmt::Display) -> Fault {
@@ -100,8 +119,11 @@ fn check_redirected(asked: &Url, answer: &Answer) -> Result<(), Fault> {
         let cause = "it is listed as a file, and leads to a folder";
         return Err(Fault { is_folder: true, ..fault(asked, cause) });
     }
-    let is_notice =
-        ending(led) != ending(asked) && matches!(ending(led).as_deref(), Some("txt" | "json"));
+    // A store has a validator for each file, or signs its address.
+    let Validator { modified, tag, .. } = answer.validator();
+    let is_made = modified.is_none() && tag.is_none() && led.query().is_none();
+    let is_text = matches!(ending(led).as_deref(), Some("txt" | "json"));
+    let is_notice = ending(led) != ending(asked) && (is_made || is_text);
     let is_renamed = name != other && name.strip_suffix(b".html") != Some(&other);
     if is_found && is_renamed && (answer.is_html() || is_notice || led.path().ends_with('/')) {
         return Err(fault(asked, format_args!("it redirects to the page {:.300}", led.path())));
@@ -163,7 +185,7 @@ impl Requests {
         for _ in 0..=REDIRECTS {
             let named =
                 |it: Fault| Fault { retry_after_ms: it.retry_after_ms, ..fault(url, it.cause) };
-            let (answer, host) = self.hop(method.clone(), &at, range).await.map_err(named)?;
+            let answer = self.hop(method.clone(), &at, range).await.map_err(named)?;
             let status = answer.response.status();
             match status.as_u16() {
                 301..=303 | 307 | 308 if let Some(to) = answer.response.headers().get(LOCATION) => {
@@ -184,7 +206,7 @@ impl Requests {
                 _ => {}
             }
             return Err(Fault {
-                retry_after_ms: host.quiet_ms(answer.pause()),
+                retry_after_ms: answer.turns.host.quiet_ms(answer.pause()),
                 ..fault(url, status)
             });
         }
@@ -192,24 +214,25 @@ impl Requests {
     }
 
     /// Makes one request, in its own host's turn.
-    async fn hop(
-        &self,
-        method: Method,
-        url: &Url,
-        headers: &HeaderMap,
-    ) -> Result<(Answer, Arc<Host>), Fault> {
+    async fn hop(&self, method: Method, url: &Url, headers: &HeaderMap) -> Result<Answer, Fault> {
         if !self.allows_private {
             addresses::check(url).map_err(Fault::new)?;
         }
         if let Some(cause) = self.untrusting.as_ref().filter(|_| url.scheme() == "https") {
             return Err(Fault::new(format!("HTTPS takes the system's CA certificates: {cause}")));
         }
-        let (host, mut turns) = (self.hosts.of(url), Turns::new());
-        let bodies = [self.share.as_ref(), Some(&host.bodies)]
-            .map(|it| it.filter(|_| method == Method::GET));
-        for it in bodies.into_iter().flatten().chain([&host.turns]) {
-            turns.push(it.clone().acquire_owned().await.expect("it is never closed"));
+        let take = |it: &Arc<Semaphore>| {
+            it.clone().acquire_owned().map(|it| it.expect("it is never closed"))
+        };
+        let (host, mut permits) = (self.hosts.of(url), Vec::new());
+        if method == Method::GET {
+            if let Some(share) = &self.share {
+                permits.push(take(share).await);
+            }
+            let _queued = host.queue.clone();
+            permits.push(take(&host.bodies).await);
         }
+        permits.push(take(&host.turns).await);
         if let retry_after_ms @ 1.. = host.quiet_ms(Duration::ZERO) {
             return Err(Fault { retry_after_ms, ..Fault::new("the origin has asked for a pause") });
         }
@@ -221,6 +244,6 @@ impl Requests {
             response => response,
         };
         let response = response.map_err(|it| Fault::new(root_cause(it)))?;
-        Ok((Answer { response, _turns: turns }, host))
+        Ok(Answer { response, turns: Turns { host, since: Instant::now(), _permits: permits } })
     }
 }

@@ -14,9 +14,10 @@ A file that took longer than its line held never arrived. Redirected requests pa
 - A slice that stores more than the quota gives the job up. Bodies of no stated length, and listings, have limits of size and time.
 - A folder with the names of one above it is asked for twelve turns further down. Only a loop still answers alike. Comparing names alone would refuse Zarr's numbered folders, and validators can't tell files of one size and time apart. Folders with only folders are probed from their fifth level, so those trees cost no request more.
 - A body resumes by `Range` and `If-Range`, and the answer's validators and range are checked, since not every server heeds them. Each redirect takes its own host's turn.
+- A body that can resume gives its turn up after five seconds if another request waits for one. If that once fails at a host, none does so there again.
 
 **Cost.** A running mirror takes a few turns of its role each second. A whole mirror has six bodies under way at once, not seven, which leaves one to another mirror of that host. A role that is stalled for ten seconds begins its files again.
 
-**Still open.** A failover begins the files under way again, since the cutter's state is only in memory. Two slow mirrors can fill one host's turns.
+**Still open.** A failover begins the files under way again, since the cutter's state is only in memory. Slow bodies that can't resume can fill one host's turns.
 
 **Tests.** `test_hostile_origins.py`, and the test of `budget.rs`.
