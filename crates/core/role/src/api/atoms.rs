@@ -1,5 +1,6 @@
 //! The strings and numbers in JSON text, and those of them that a [`Value`](crate::Value) changes.
 
+use super::rounding::would_round;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String};
 use core::ops::Range;
@@ -62,7 +63,6 @@ pub(crate) fn find_change(read: &[u8], write: impl FnOnce() -> Option<String>) -
             return Some(format!("a `Value` can't have a field named {atom}"));
         };
         // With no such float, it was in an argument that is ignored.
-        (floats.contains(&float.to_bits()) && format!("{float}") != atom)
-            .then(|| format!("{atom} would be rounded; a `Json` or a wider integer keeps it"))
+        (floats.contains(&float.to_bits()) && format!("{float}") != atom).then(|| would_round(atom))
     })
 }

@@ -2,6 +2,7 @@
 
 use super::json::{self, Party};
 use super::outline::{self, Outline};
+use super::rounding::read_unrounded;
 use crate::engine::custody::shape::Shape;
 use crate::{Error, Result, Stored};
 use alloc::string::{String, ToString};
@@ -47,9 +48,9 @@ impl<T> Call<T> {
 }
 
 impl<T: DeserializeOwned> Call<T> {
-    /// Reads the JSON of a reply.
+    /// Reads the JSON of a reply. It fails rather than round an integer.
     pub fn decode_reply(reply: &[u8]) -> Result<T> {
-        serde_json::from_slice(reply).map_err(|error| json::unreadable("the reply", error))
+        read_unrounded(reply).map_err(|error| json::unreadable("the reply", error))
     }
 
     /// Reads the outcome of the operation that [`Call::into_operation`] gave.

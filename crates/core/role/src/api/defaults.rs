@@ -1,6 +1,6 @@
 //! Fields that an older build did not write.
 
-use super::json;
+use super::json::{self, Spelling};
 use crate::{Result, Stored};
 use alloc::{boxed::Box, collections::BTreeMap, string::String};
 use serde_json::value::{RawValue, to_raw_value};
@@ -24,7 +24,9 @@ pub(crate) fn decode_with_defaults<T: Default + Stored>(stored: &[u8]) -> Result
 }
 
 fn filled<T: Default + Stored>(stored: &[u8]) -> Option<T> {
-    let read = |fields: &Object| json::read::<T>(to_raw_value(fields).ok()?.get().as_bytes()).ok();
+    let read = |fields: &Object| {
+        json::read::<T>(to_raw_value(fields).ok()?.get().as_bytes(), Spelling::Exact).ok()
+    };
     let mut fields: Object = serde_json::from_slice(stored).ok()?;
     let mut absent: Object = serde_json::from_str(to_raw_value(&T::default()).ok()?.get()).ok()?;
     absent.retain(|name, _| !fields.contains_key(name));

@@ -35,6 +35,7 @@ mod released;
 mod repeating;
 mod replaced;
 mod rest;
+mod rollbacks;
 mod shuffled;
 mod skew;
 mod slips;

@@ -1,11 +1,15 @@
 //! Types from other crates, which have no place for fields that they don't know.
 
+extern crate std;
+
 use super::bare::{fields_within, without_rest};
+use super::loss::find_loss;
 use super::rest::Visit;
 use super::text::Text;
 use super::{Closed, Stored};
-use crate::api::tree::Node;
-use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
+use crate::api::json::Spelling;
+use alloc::string::String;
+use core::cell::Cell;
 use core::ops::{Deref, DerefMut};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -14,6 +18,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 ///
 /// It is for a parameter, a reply or a map's value. A field can do without it: write
 /// `#[stored(foreign)]` there. It is [`Closed`], so JSON with a field that it does not know is refused.
+/// So is stored JSON that it would write with other values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(transparent)]
 pub struct Foreign<T>(pub T);
@@ -52,7 +57,34 @@ impl<T> DerefMut for Foreign<T> {
     }
 }
 
-/// Reads a `T`, unless it would not write some field again. It may spell a value in its own way.
+std::thread_local! {
+    /// Of the JSON that is being read. serde has no other way to hand that down.
+    static SPELLING: Cell<Spelling> = const { Cell::new(Spelling::Free) };
+}
+
+/// Runs `read`, whose foreign types hold their JSON to `spelling`.
+#[inline]
+pub(crate) fn with_spelling<T>(spelling: Spelling, read: impl FnOnce() -> T) -> T {
+    /// Puts the earlier one back even if the type's own code panics.
+    struct Outer(Spelling);
+
+    impl Drop for Outer {
+        #[inline]
+        fn drop(&mut self) {
+            SPELLING.set(self.0);
+        }
+    }
+
+    let _outer = Outer(SPELLING.replace(spelling));
+    read()
+}
+
+/// The name of a field that a stored record within `value` has in its `rest`.
+pub(crate) fn unknown_field_in(value: &impl Serialize) -> Option<String> {
+    fields_within(value).first().map(|it| it.name().into())
+}
+
+/// Reads a `T`, unless it would not write all of it again.
 pub fn whole<'de, D, T>(from: D) -> Result<T, D::Error>
 where
     D: Deserializer<'de>,
@@ -60,15 +92,9 @@ where
 {
     let Text(read) = Text::deserialize(from)?;
     let value: T = serde_json::from_str(read.get()).map_err(Error::custom)?;
-    if read.get().contains('{') {
-        let written = serde_json::to_string(&value).map_err(Error::custom)?;
-        if written != read.get()
-            && let Some(lost) = lost_field(read.get(), &written)
-        {
-            return Err(unknown(&lost));
-        }
-    }
-    Ok(value)
+    let written = serde_json::to_string(&value).map_err(Error::custom)?;
+    let loss = (written != read.get()).then(|| find_loss(read.get(), &written, SPELLING.get()));
+    loss.flatten().map_or(Ok(value), |why| Err(Error::custom(why)))
 }
 
 /// The same for a closed place, where no stored record within the `T` may keep a field either.
@@ -98,49 +124,10 @@ fn unknown<E: Error>(field: &str) -> E {
     E::custom(format_args!("unknown field {field}"))
 }
 
-/// A path that leads to fewer fields in `written`, not counting those that are `null`. An array's
-/// order does not count, as it may be a set.
-fn lost_field(read: &str, written: &str) -> Option<String> {
-    let mut paths = Paths::default();
-    for (json, weight) in [(read, 1), (written, -1)] {
-        Node::parse(json.as_bytes()).inspect(|root| paths.add(root, None, weight));
-    }
-    let lost = paths.counts.iter().rposition(|&count| count > 0)?;
-    Some(paths.spell(Some(lost)))
-}
-
-/// Each path has a number, so that a long name is not copied for each field below it.
-#[derive(Default)]
-struct Paths {
-    /// By the path of the object, and the field's name.
-    numbers: BTreeMap<(Option<usize>, String), usize>,
-    counts: Vec<isize>,
-}
-
-impl Paths {
-    fn add(&mut self, node: &Node, path: Option<usize>, weight: isize) {
-        for part in node.parts.iter().filter(|part| part.text != "null") {
-            let own = node.is_object().then(|| {
-                let name = serde_json::from_str(part.name).unwrap_or_default();
-                let number = *self.numbers.entry((path, name)).or_insert(self.counts.len());
-                self.counts.resize(self.numbers.len(), 0);
-                self.counts[number] += weight;
-                number
-            });
-            self.add(part, own.or(path), weight);
-        }
-    }
-
-    fn spell(&self, path: Option<usize>) -> String {
-        let last = self.numbers.iter().find(|(_, number)| Some(**number) == path);
-        last.map_or_else(String::new, |((above, name), _)| format!("{}.{name}", self.spell(*above)))
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    extern crate std;
     use super::*;
+    use alloc::{collections::BTreeMap, format, vec::Vec};
 
     #[test]
     fn a_long_name_over_many_elements_is_read_in_time() {

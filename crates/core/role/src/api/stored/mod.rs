@@ -6,6 +6,8 @@ mod bare;
 pub(crate) mod foreign;
 #[cfg(feature = "std")]
 mod hosted;
+#[cfg(feature = "std")]
+mod loss;
 pub(crate) mod rest;
 mod standard;
 mod text;

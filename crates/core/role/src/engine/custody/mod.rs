@@ -22,6 +22,9 @@ use smallvec::SmallVec;
 pub(crate) use untyped::sender_of;
 use verdict::{Original, Seen, Side};
 
+/// The origin of the records whose unknown fields have all been removed. They are not followed.
+const OWED_NOTHING: usize = usize::MAX;
+
 /// What is known of unknown fields in one turn. A *unit* is one plain method, or one step.
 #[derive(Default)]
 pub(crate) struct Custody {
@@ -129,7 +132,14 @@ impl Context<'_> {
         if custody.start.is_none() {
             return;
         }
-        let Some(shape) = Shape::of(value) else { return custody.clean.push(json.as_ptr().addr()) };
+        let mut is_owed = false;
+        value.each_rest(&mut |fields| match fields.is_dropped() {
+            true => fields.set_origin(OWED_NOTHING),
+            false => is_owed = true,
+        });
+        let Some(shape) = is_owed.then(|| Shape::of(value)).flatten() else {
+            return custody.clean.push(json.as_ptr().addr());
+        };
         let notes = custody.notes();
         if let Some(Place { now: Some(now), .. }) = notes.unit.places.get(key) {
             shape.take_origins(now);
@@ -144,7 +154,7 @@ impl Context<'_> {
     /// Sets a map's entry to `json`, which is `value`. What it replaces is read first, unless that was done.
     pub(crate) fn store_entry<T: Stored>(&mut self, key: Bytes, json: Bytes, value: &T) {
         if T::MAY_HAVE_FIELDS
-            && let Some(old) = self.unread(&key).filter(|old| old.contains(&b'{'))
+            && let Some(old) = self.unread(&key)
             && let Ok(replaced) =
                 self.understand(json::decode::<T>("the map's value that the turn replaces", &old))
         {
@@ -259,7 +269,7 @@ impl Context<'_> {
         if to == Party::Program {
             return self.tell("the reply", reply, true);
         }
-        let json = reply.and_then(|it| json::encode_message("the reply", &it, to));
+        let json = reply.and_then(|it| self.writable(json::encode_message("the reply", &it, to)));
         if let Some(notes) = &mut self.custody.borrow_mut().notes {
             notes.unit.has_shown = !matches!(json.as_deref(), Ok(b"null" | b"true" | b"false"));
         }
@@ -277,7 +287,7 @@ impl Context<'_> {
 
     fn tell<T: Stored>(&self, what: &str, answer: Result<T>, with_given: bool) -> Result<Bytes> {
         let answer = answer.inspect_err(|_| self.require_of_seen(with_given, &|_, _| false))?;
-        let json = json::encode_message(what, &answer, Party::Program)?;
+        let json = self.writable(json::encode_message(what, &answer, Party::Program))?;
         let shape = Shape::of_written(&answer);
         self.check_origins(shape.as_ref());
         self.require_of_seen(with_given, &|seen, _| {

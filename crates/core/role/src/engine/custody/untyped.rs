@@ -15,6 +15,10 @@ use selvedge_types::operation::Invocation;
 /// Begins an argument that its sender could not check. No JSON that the engine writes begins so.
 const UNCHECKED: u8 = b'\t';
 
+fn unchecked(args: &[u8]) -> Bytes {
+    [&[UNCHECKED], args].concat().into()
+}
+
 /// Whom an argument counts as from, if `caller` has sent it.
 pub(crate) fn sender_of(args: &[u8], caller: Party) -> Party {
     if args.first() == Some(&UNCHECKED) { Party::Outsider } else { caller }
@@ -43,13 +47,17 @@ impl Context<'_> {
     fn check_untyped(&self, to: &Invocation, sent: Option<&Shape>) -> Result<Option<Bytes>> {
         let Some(method) = self.registry.method_of(&to.role, &to.method) else {
             // Another program's role can't be asked what it knows, so it is told to trust nothing.
-            return Ok(Some([&[UNCHECKED], &to.args[..]].concat().into()));
+            return Ok(Some(unchecked(&to.args)));
         };
-        let (known, read) = (method?.read_argument)(&to.args)?;
+        let method = method?;
+        let (known, read) = (method.read_argument)(&to.args)?;
         if let Some(stray) = read.as_ref().and_then(|it| it.beyond(sent)) {
             self.refuse_stray(stray);
         }
-        Ok(known_parameters(&to.args, &known))
+        let changed = known_parameters(&to.args, &known);
+        let args = changed.as_ref().unwrap_or(&to.args);
+        // Raw JSON may spell a foreign value as freely as a client.
+        Ok(if (method.check_argument)(args).is_ok() { changed } else { Some(unchecked(args)) })
     }
 
     /// An async method gets `reply`, read from `json`, to an untyped call of this method.
