@@ -289,7 +289,9 @@ def test_a_mirror_whose_version_is_retired_goes_on_with_the_access_that_it_had(
         with ThreadPoolExecutor(10) as pool:
             statuses = set(pool.map(lambda it: get(fabric, "000", it % 5)[0], range(10)))
         assert statuses == {200 if is_public else 401}
-        retire()
+        if is_public:
+            retire()
+        assert not list(datasets.list()), "a stranger has had a private mirror make a version"
         assert b"".join(datasets.read("obs/000")) == origin.files["000"]
     ask(fabric, "mirror", "remove", "obs")
     retire()

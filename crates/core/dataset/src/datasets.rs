@@ -177,7 +177,13 @@ impl<S: Store> Datasets<S> {
         })?;
         Ok(found.map(|found| {
             let is_public = settings.is_public.unwrap_or(found.is_public);
-            Dataset { is_public, quota: settings.quota.unwrap_or(found.quota), ..found }
+            let is_suspended = found.is_suspended && settings.is_public.is_none();
+            Dataset {
+                is_public,
+                is_suspended,
+                quota: settings.quota.unwrap_or(found.quota),
+                ..found
+            }
         }))
     }
 

@@ -66,6 +66,9 @@ impl Serialize for Described<'_, Dataset> {
         let (dataset, mut map) = (self.0, serializer.serialize_map(None)?);
         map.serialize_entry("name", &dataset.name)?;
         map.serialize_entry("public", &dataset.is_public)?;
+        if dataset.is_suspended {
+            map.serialize_entry("suspended", &true)?;
+        }
         map.serialize_entry("kept_versions", &dataset.versions)?;
         map.serialize_entry("used_bytes", &dataset.used)?;
         map.serialize_entry("quota_bytes", &Some(dataset.quota).filter(|&it| it > 0))?;

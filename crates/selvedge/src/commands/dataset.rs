@@ -349,7 +349,8 @@ async fn list(session: &Session) -> Result<()> {
             0 => output::bytes(it.used),
             quota => format!("{} of {}", output::bytes(it.used), output::bytes(quota)),
         };
-        let access = if it.is_public { "public" } else { "private" }.into();
+        let closed = if it.is_suspended { "suspended" } else { "private" };
+        let access = if it.is_public { "public" } else { closed }.into();
         let (latest, kept) = (it.version.number.to_string(), it.versions.to_string());
         [it.name.clone(), latest, published, files, size, kept, used, access]
     });

@@ -71,6 +71,15 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     let given = HostTerms { site, region: args.region, max_size, expires };
     let terms = authority.amend_terms(&args.host, given.clone()).for_each_of(args.peers);
     terms.max_size.map(check_size).transpose().context("--max-size is too small")?;
+    let beyond = bundle.credentials(&Bundle::peer_name(&args.host, args.peers));
+    ensure!(
+        terms.max_size.is_none() || !beyond.exists(),
+        "{} has more peers than {}, which would pass its --max-size together: give --peers, or \
+         delete {} if that peer has been removed",
+        args.host,
+        args.peers,
+        beyond.display()
+    );
     let issue = |name: &String| authority.issue_on(name, terms.clone());
     let issued: Vec<_> = names.iter().map(issue).collect::<Result<_>>()?;
     // A repeat writes everything again, since the first try may have been cut short.

@@ -23,6 +23,17 @@ pub struct Args {
     for_take_over: bool,
 }
 
+/// What a new history may have lost that had shut somebody out.
+pub(super) const UNDONE: &str = "\
+Orders that the folders lack are undone. Before you let clients in, repeat any of these:
+  takedowns of chunks and files    selvedge takedown, selvedge dataset takedown
+  retired versions                 selvedge dataset versions NAME, selvedge dataset retire
+  dropped pins and deleted roles   selvedge pin list, selvedge pin drop, selvedge delete-role
+  revoked and removed hosts        selvedge peers, selvedge revoke, selvedge remove
+These are suspended until you open those that were not closed since:
+  public datasets                  selvedge dataset list, selvedge dataset set NAME --public
+  named tokens                     selvedge token list, selvedge token reinstate NAME";
+
 pub fn run(Args { dir, for_take_over }: Args, _: &Program) -> Result<ExitCode> {
     let (folders, what) = if for_take_over {
         let next = "restored. Start all hosts, and give `selvedge take-over`";
@@ -34,5 +45,6 @@ pub fn run(Args { dir, for_take_over }: Args, _: &Program) -> Result<ExitCode> {
     for folder in folders {
         writeln!(std::io::stdout(), "Marked {} as {what}.", folder.display())?;
     }
+    writeln!(std::io::stdout(), "{UNDONE}")?;
     Ok(ExitCode::SUCCESS)
 }

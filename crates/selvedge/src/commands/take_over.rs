@@ -1,5 +1,6 @@
 //! `selvedge take-over`: lets peers that have no vote go on as a new history.
 
+use super::restore::UNDONE;
 use crate::Program;
 use crate::cli::{Fabric, Session};
 use anyhow::{Result, bail};
@@ -44,11 +45,11 @@ pub fn run(Args { accept_data_loss, fabric }: Args, _: &Program) -> Result<ExitC
         let absent = give(session, leader, order, began).await?;
         let view = await_majority(session, leader).await?;
         session.output.print(&json!({ "view": view, "absent": absent }), || match &absent[..] {
-            [] => format!("Taken over, in view {view}."),
+            [] => format!("Taken over, in view {view}.\n{UNDONE}"),
             names => {
                 format!(
                     "Taken over, in view {view}. It has left out {}. Start those on empty folders, and \
-                    keep their old ones until `status` says healthy.",
+                    keep their old ones until `status` says healthy.\n{UNDONE}",
                     names.join(", ")
                 )
             }

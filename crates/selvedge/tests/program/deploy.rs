@@ -393,6 +393,7 @@ fn a_volunteer_keeps_to_its_credentials_until_its_host_is_revoked() {
     // A renewal lifts nothing.
     succeed(dir, "issue --dir f --host vol --peers 2");
     let issued = std::time::Instant::now();
+    assert_refused(&mut selvedge(dir, "issue --dir f --host vol"), "would pass its --max-size");
     let address = free_address(64);
     let mut volunteer = start("vol-0", address, "--size 5TB --weight 100");
     assert_refused(&mut peer("vol-1", free_address(65), "--site mine"), "fix this peer's site");

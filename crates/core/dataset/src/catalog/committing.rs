@@ -115,7 +115,7 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
                 tagged: Vec::new(),
             });
         }
-        record.apply(commit.settings);
+        record.apply(cx, commit.settings);
         let pin = proof_of(cx, &commit.draft, root)?.is_none().then_some(pin);
         let may_fit = record.most.is_some_and(|it| it.saturating_add(commit.added) <= record.quota);
         let mut hint = hint(cx, &name, chunks, pin)?;

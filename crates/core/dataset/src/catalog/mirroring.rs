@@ -38,7 +38,7 @@ pub(super) fn take(cx: &mut Context, name: String, order: Mirroring) -> Result<u
     }
     let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
     match order {
-        Mirroring::Add(settings) => record.apply(settings),
+        Mirroring::Add(settings) => record.apply(cx, settings),
         // Whoever uses the name next has not asked for that.
         Mirroring::Remove => record.is_public &= record.versions > 0,
         Mirroring::Inherited { .. } if record.generation > 0 => return Ok(record.generation),
@@ -46,7 +46,7 @@ pub(super) fn take(cx: &mut Context, name: String, order: Mirroring) -> Result<u
             record.is_public |= record.was_public;
             // An order to open it may be older than one that has closed it.
             let is_public = pending.is_public.filter(|&opens| !opens || record.last == 0);
-            record.apply(Settings { is_public, ..pending });
+            record.apply(cx, Settings { is_public, ..pending });
             if is_partial {
                 mark_partial(cx, &name)?;
             }

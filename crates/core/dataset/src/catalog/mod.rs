@@ -274,10 +274,11 @@ impl Catalog {
         rights::require(cx, Right::Write, &name)?;
         let record = DATASETS.get(cx, &name)?.filter(|it| it.last > 0 || it.has_mirror);
         let mut record = record.ok_or(reject(NO_DATASET))?;
-        let before = (record.is_public, record.quota);
-        record.apply(settings);
+        let terms = |it: &records::Record| (it.is_public, it.opened_in, it.quota);
+        let before = terms(&record);
+        record.apply(cx, settings);
         match basis::check_age(cx, basis).and_then(|()| record.revise(cx, basis)) {
-            Err(_) if before == (record.is_public, record.quota) => Ok(()),
+            Err(_) if before == terms(&record) => Ok(()),
             revised => revised.map(|()| DATASETS.insert(cx, &name, &record)),
         }
     }
@@ -355,12 +356,17 @@ impl Catalog {
             version.map_or(last > 0, |it| (1..=last.max(skips::last_skipped(cx))).contains(&it));
         ensure!(held.is_some() || !was_given, "{NOT_KEPT}");
         let version = held.map(|it| versions::not_ahead(cx, &name, it.version)).transpose()?;
-        Ok(record.zip(version).map(|(record, version)| record.at(name, version)))
+        Ok(record.zip(version).map(|(record, version)| record.at(cx, name, version)))
+    }
+
+    /// Whether anyone may read a dataset, even while it has no version.
+    pub fn is_public(&self, cx: &Context, name: String) -> Result<bool> {
+        Ok(DATASETS.get(cx, &name)?.is_some_and(|it| it.is_open(cx)))
     }
 
     /// Whether each of these versions is kept, and anyone may read it.
     pub fn are_public(&self, cx: &Context, versions: Vec<(String, u64)>) -> Result<Vec<bool>> {
-        let is_public = |name| Ok(DATASETS.get(cx, name)?.is_some_and(|it| it.is_public));
+        let is_public = |name: &String| self.is_public(cx, name.clone());
         versions
             .iter()
             .map(|it| is_public(&it.0).map(|is| is && VERSIONS.contains(cx, it)))

@@ -5,7 +5,7 @@ use crate::audit::{Count, Scope};
 use crate::dates::Times;
 use crate::{Dates, Entry, Fallbacks, Kind, Modified, Node};
 use alloc::string::String;
-use selvedge_role::{Map, stored};
+use selvedge_role::{Context, Map, stored};
 use selvedge_types::token::Author;
 use selvedge_types::{Bytes, Hash, PinId};
 
@@ -82,6 +82,9 @@ pub struct Dataset {
     pub name: String,
     /// Whether anyone may read it.
     pub is_public: bool,
+    /// Whether it was public before a restore, and waits to be made so again.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_suspended: bool,
     /// How many versions it keeps.
     pub versions: u64,
     /// The sum of what they have [added](Version::added). After a change it may be more, until they are counted.
@@ -268,7 +271,11 @@ pub(super) struct Record {
     pub versions: u64,
     pub used: u64,
     pub quota: u64,
+    /// Readers go by [`Record::is_open`].
     pub is_public: bool,
+    /// The last restore before it was made public. A later one may have undone an order that closed it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub opened_in: u64,
     /// The highest draft that has been committed, and has no kept version to show for it.
     #[serde(default)]
     pub spent: u64,
@@ -331,15 +338,25 @@ impl Record {
         [(self.dates, self.fallbacks), (version.dates, version.fallbacks)] = [next; 2];
     }
 
-    pub fn apply(&mut self, settings: Settings) {
+    /// Whether anyone may read it now.
+    pub fn is_open(&self, cx: &Context) -> bool {
+        self.is_public && self.opened_in == cx.restored_in()
+    }
+
+    pub fn apply(&mut self, cx: &Context, settings: Settings) {
+        if settings.is_public == Some(true) {
+            self.opened_in = cx.restored_in();
+        }
         self.is_public = settings.is_public.unwrap_or(self.is_public);
         self.quota = settings.quota.unwrap_or(self.quota);
     }
 
-    pub fn at(&self, name: String, version: Version) -> Dataset {
-        let Record { is_public, versions, used, quota, is_mirrored, .. } = *self;
+    pub fn at(&self, cx: &Context, name: String, version: Version) -> Dataset {
+        let Record { versions, used, quota, is_mirrored, .. } = *self;
+        let (is_public, version) = (self.is_open(cx), self.mark(version));
+        let is_suspended = self.is_public && !is_public;
         let used = used.saturating_add(self.spilt);
-        Dataset { name, is_public, versions, used, quota, is_mirrored, version: self.mark(version) }
+        Dataset { name, is_public, is_suspended, versions, used, quota, is_mirrored, version }
     }
 }
 

@@ -9,7 +9,7 @@ use selvedge_types::token::{Author, Right};
 pub(super) fn require(cx: &Context, right: Right, name: &str) -> Result {
     let caller = cx.caller();
     if caller.token().is_none()
-        || right == Right::Read && DATASETS.get(cx, &name.into())?.is_some_and(|it| it.is_public)
+        || right == Right::Read && DATASETS.get(cx, &name.into())?.is_some_and(|it| it.is_open(cx))
     {
         return Ok(());
     }

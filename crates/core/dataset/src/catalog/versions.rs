@@ -61,7 +61,7 @@ impl Record {
         let leaves_some =
             self.versions.saturating_sub(MOST_RETIRED) > commit.keep.unwrap_or(u64::MAX);
         ensure!(
-            self.is_public || commit.settings.is_public != Some(true) || !leaves_some,
+            self.is_open(cx) || commit.settings.is_public != Some(true) || !leaves_some,
             "a publication retires at most {MOST_RETIRED} versions, and the rest would be public: \
              publish privately until few are left"
         );
@@ -70,7 +70,7 @@ impl Record {
             self.shrunk_through = self.last.saturating_sub(u64::from(!is_new));
         }
         self.is_mirrored |= commit.is_mirrored;
-        self.apply(commit.settings);
+        self.apply(cx, commit.settings);
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Only what never was there is not found. The catalog says so, whoever asks.
 
 use crate::memory::{Memory, draw, now};
-use selvedge_dataset::Error;
+use selvedge_dataset::{Catalog, Error, Settings, Store};
 
 #[test]
 fn a_number_from_before_a_restore_is_retired_even_before_the_next_publication() {
@@ -55,4 +55,27 @@ fn a_number_that_an_earlier_release_has_passed_by_is_not_retired() {
         assert_eq!([1, 1, 7001, 7001].map(retire), [const { Ok(()) }; 4]);
         fabric.publish("obs", &draw(seed, 3), None).unwrap();
     }
+}
+
+#[test]
+fn each_restore_suspends_public_access_until_it_is_given_again() {
+    let fabric = Memory::default();
+    let set = |is_public| now(fabric.datasets().set("obs", Settings { is_public, quota: Some(0) }));
+    let standing = || {
+        let found = now(fabric.datasets().resolve("obs", Some(1))).unwrap();
+        let renewal = Catalog::of("obs").are_public(vec![("obs".into(), 1)]);
+        assert_eq!(now(fabric.datasets().0.call(renewal)).unwrap(), [found.is_public]);
+        (found.is_public, found.is_suspended)
+    };
+    fabric.publish("obs", &draw(1, 3), None).unwrap();
+    for restored_in in [7, 9] {
+        set(Some(true)).unwrap();
+        assert_eq!(standing(), (true, false));
+        fabric.world().restored_in = restored_in;
+        fabric.publish("obs", &draw(restored_in, 3), None).unwrap();
+        set(None).unwrap();
+        assert_eq!(standing(), (false, true));
+    }
+    set(Some(false)).unwrap();
+    assert_eq!(standing(), (false, false));
 }

@@ -11,7 +11,7 @@ use crate::routes::ranges::{self, Rules};
 use crate::routes::{files, listing};
 use futures_util::{StreamExt, TryStreamExt};
 use hyper::{StatusCode, header, http::request::Parts};
-use selvedge_dataset::{Address, Dataset, Datasets, Entry, Kind, escape};
+use selvedge_dataset::{Address, Catalog, Dataset, Datasets, Entry, Kind, Store, escape};
 use selvedge_mirror::{Edition, Found, Reader};
 use selvedge_types::Duration;
 
@@ -22,7 +22,11 @@ pub async fn is_partial(datasets: &Datasets<Peer>, dataset: &Dataset) -> Result<
 
 /// Whether `latest` is worth another try, since such a mirror may have had all versions retired.
 pub async fn reopen(datasets: &Datasets<Peer>, name: &str) -> Result<bool, Error> {
-    Ok(selvedge_mirror::reopen(datasets, &datasets.0.asker, name).await?)
+    let asker = &datasets.0.asker;
+    if datasets.0.is_for_stranger && !asker.call(Catalog::of(name).is_public(name.into())).await? {
+        return Ok(false);
+    }
+    Ok(selvedge_mirror::reopen(datasets, asker, name).await?)
 }
 
 /// Refuses to call a path absent that the origin may have. Readers of arrays would fill it with zeros.
