@@ -12,4 +12,4 @@
 
 **Cost.** Public readers wait for the operator after each restore or take-over. Earlier releases recorded nothing, so the upgrade of a fabric that was ever restored suspends its public datasets once.
 
-**Test.** `each_restore_suspends_public_access_until_it_is_given_again`.
+**Tests.** `a_restore_reopens_nothing_and_says_what_to_repeat`, `each_restore_suspends_public_access_until_it_is_given_again`.

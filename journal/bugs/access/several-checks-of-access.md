@@ -17,4 +17,11 @@ Serving through a cut is now `--serve-through-cuts`. A version then stands only 
 
 **Cost.** A gateway that is cut off gives 503 again, and a catalog's outage of over 20 s cuts downloads. A cache before S3 keeps a copy for each signature.
 
+A hot read over `/d/` costs the same within the noise. These are the peer's processor microseconds for each read, in three alternating runs of `ab -k -c 16` against one peer, with a development build at level 1 on four cores of a busy machine:
+
+| File | Before | After |
+|---|---|---|
+| 4 KiB, sent whole | 102, 96, 101 | 105, 101, 96 |
+| 1 MiB, streamed under a permit | 600, 738, 645 | 635, 753, 618 |
+
 **Tests.** `a_named_tokens_download_ends_once_it_may_not_read_the_dataset`, `a_gateway_that_is_cut_off_serves_nothing_and_ends_its_downloads`, `a_version_stands_only_if_it_was_confirmed_within_four_seconds_of_the_cut`, `both_servers_keep_a_strangers_copy_apart`.

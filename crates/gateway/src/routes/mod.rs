@@ -81,7 +81,7 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     exchange.is_unfinished = answer.as_ref().is_err_and(|error| error.is_unfinished);
     let charge = |bytes| gateway.connections.charge_reply(on, bytes, asked);
     let mut reply = reply::charged(answer.unwrap_or_else(Error::into_reply), charge);
-    if head.method == Method::GET && watches::is_asked(&head) {
+    if matches!(segments, ["d", _] | ["d", _, ""]) && watches::may_be_event_source(&head) {
         reply = watches::keep_coming(reply);
     }
     if is_public {

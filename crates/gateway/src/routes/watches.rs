@@ -45,6 +45,11 @@ pub fn is_asked(head: &Parts) -> bool {
     head.uri.query().is_some_and(|it| it.split('&').any(|it| it.split('=').next() == Some("watch")))
 }
 
+/// Whether a watch is asked for as a browser's `EventSource` does it, which can't send a token.
+pub fn may_be_event_source(head: &Parts) -> bool {
+    head.method == hyper::Method::GET && is_asked(head) && !crate::auth::is_meant(head)
+}
+
 fn last_id(head: &Parts) -> Option<&str> {
     head.headers.get("last-event-id")?.to_str().ok().filter(|it| !it.is_empty())
 }

@@ -28,16 +28,19 @@ async fn event(socket: &mut BufReader<TcpStream>) -> String {
 #[tokio::test]
 async fn watches_leave_connections_to_others_and_an_event_source_is_told_to_come_back() {
     let mut fabric = Fabric::start().await;
+    fabric.publish("obs?public=true", &[("f", b"text")]).await;
     fabric.http = fabric.serve_within(Budgets { connections: 8, ..Budgets::default() }, None);
     let mut open = Vec::new();
     for _ in 0..6 {
         open.push(watch(&fabric, "GET", "").await);
     }
     assert!(open.iter().all(|it| it.1.contains("\nid: ")));
-    let refusal = watch(&fabric, "GET", "").await.1;
-    let parts = ["200 OK", "text/event-stream", "retry: 1000\nevent: end", "at most 6 watches"];
+    let told = fabric.send("GET /d/obs/?watch", &[], "").await;
+    assert!(told.status == 200 && told.headers["content-type"] == "text/event-stream");
+    let refusal = String::from_utf8_lossy(&told.body);
+    let parts = ["retry: 1000\nevent: end", "\"status\":503", "at most 6 watches"];
     assert!(parts.iter().all(|it| refusal.contains(it)), "{refusal}");
-    assert!(watch(&fabric, "POST", "").await.1.starts_with("HTTP/1.0 503"));
+    assert!(watch(&fabric, "GET", "").await.1.starts_with("HTTP/1.0 503"));
     assert_eq!(fabric.send("GET /healthz", &[], "").await.status, 200);
 }
 

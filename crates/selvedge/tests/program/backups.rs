@@ -140,6 +140,44 @@ fn a_backup_names_a_peer_that_is_down_and_a_restart_during_the_halt_fails_it() {
 }
 
 #[test]
+fn a_restore_reopens_nothing_and_says_what_to_repeat() {
+    let mut fabric = Fabric::up(SELVEDGE, &["--peers", "1"]);
+    let status = |fabric: &Fabric, path: &str, token: &str| {
+        let url = format!("http://{}{path}", fabric.peer(0)["http"].as_str().unwrap());
+        let header = format!("Authorization: Bearer {token}");
+        let shown = ["-so/dev/null", "-w%{http_code}", "--noproxy", "*"];
+        said(Command::new("curl").args(shown).args(["-H", &header, &url]))
+    };
+    std::fs::create_dir(fabric.path("tree")).unwrap();
+    for (name, text) in [("closed", "one"), ("retired", "one"), ("retired", "two")] {
+        std::fs::write(fabric.path("tree/f"), text).unwrap();
+        fabric.json(&["dataset", "publish", name, "tree", "--public"]);
+    }
+    let token = fabric.json(&["token", "create", "guest", "--read", "*"])["token"].take();
+    back_up(&fabric, 0..1, "copy");
+    fabric.json(&["dataset", "set", "closed", "--private"]);
+    fabric.json(&["dataset", "retire", "retired@1"]);
+    fabric.json(&["token", "revoke", "guest"]);
+    fabric.stop(0);
+    let advice = said(&mut restore_of(&fabric, 0, "copy"));
+    let kinds = ["takedowns", "retired versions", "revoked", "public datasets", "named tokens"];
+    assert!(kinds.iter().all(|it| advice.contains(it)), "{advice}");
+    shell(&fabric, [0], "rm -r $1; mv $1.copy $1");
+    fabric.restart(0);
+    await_ready(&fabric, [0]);
+    eventually("the list", || {
+        said(&mut fabric.command(&["dataset", "list"])).contains("suspended")
+    });
+    for path in ["/d/closed/1/f", "/d/retired/1/f", "/d/retired/2/f"] {
+        for token in ["none", token.as_str().unwrap()] {
+            assert_eq!(status(&fabric, path, token), "401", "{path}");
+        }
+    }
+    fabric.json(&["dataset", "set", "retired", "--public"]);
+    assert_eq!(status(&fabric, "/d/retired/2/f", "none"), "200");
+}
+
+#[test]
 fn a_fabric_at_new_addresses_waits_for_the_order_that_status_names_and_takes_it_once() {
     for peers in [1, 3] {
         let mut fabric = Fabric::up(SELVEDGE, &["--peers", &peers.to_string()]);
