@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 const PATIENCE: Duration = Duration::from_millis(2);
 
 /// How often it looks for a majority, and asks the catalogs about all that has been served.
-const LOOK: Duration = Duration::from_millis(400);
+const LOOK: Duration = Duration::from_millis(200);
 /// A gateway that has not looked for so long has stood still.
 const STANDSTILL: Duration = Duration::from_secs(4);
 

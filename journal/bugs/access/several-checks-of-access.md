@@ -11,7 +11,7 @@
 
 **Fix.** `permit::open` is the gateway's only way to a dataset, and both servers' replies leave through `release`. For a streamed body a task repeats the opening question each second, at moments that all readers share. A no ends the body, and no frame leaves once the last yes was asked for 20 s ago. A late answer counts, from when it was sent. `caching::settle` sees every reply.
 
-Serving through a cut is now `--serve-through-cuts`. A version then stands only if it was confirmed within 4 s of the first look that found no majority. A peer believes in its majority for up to 2.8 s after a cut, so the catalogs are asked every 0.4 s in place of 4.
+Serving through a cut is now `--serve-through-cuts`. A version then stands only if it was confirmed within 4 s of the first look that found no majority. A peer believes in its majority for up to 2.8 s after a cut, so the catalogs are asked every 0.2 s in place of 4.
 
 **A choice.** Repeating the very same question would end a download when its version is retired. Beside `--keep 1` and frequent commits, no long download would then finish, even of a file that never changes. So it goes on while its reader may read the dataset's latest version, and ends with the last.
 
