@@ -183,3 +183,34 @@ fn a_folder_that_an_empty_one_has_replaced_can_still_hand_over() {
     fabric.wait(30);
     assert_eq!(get(&mut fabric), Ok(Done::Chunk(CHUNK)));
 }
+
+#[test]
+fn a_peer_that_returns_after_the_grace_time_keeps_what_it_is_given_back() {
+    let mut fabric = Fabric::new(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    (0..PEERS).for_each(|node| fabric.start(node));
+    fabric.wait(60);
+    fabric.submit(Operation::Put { bytes: CHUNK, fence: None });
+    fabric.wait(5);
+    let holders = |fabric: &Fabric| {
+        let view = fabric.peers.iter().flatten().next().unwrap().view().unwrap();
+        view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders
+    };
+    let holds = |fabric: &Fabric, node: usize| {
+        fabric.peers[node].as_ref().unwrap().holds(&Hash::of(&CHUNK))
+    };
+    let (before, away) = (holders(&fabric), holders(&fabric)[0]);
+    fabric.peers[away.0 as usize] = None;
+    fabric.wait(4000);
+    assert!(!holders(&fabric).contains(&away));
+    fabric.start(away.0 as usize);
+    for second in 0..200 {
+        fabric.wait(1);
+        assert!(holds(&fabric, away.0 as usize), "it has deleted the chunk after {second} s");
+        assert!(
+            verdicts(&fabric).all(|it| it.troubles.iter().all(|it| it.cause != Cause::Leftovers))
+        );
+    }
+    // The one that stood in for it has no reason to keep anything.
+    assert!((0..PEERS).all(|node| holds(&fabric, node) == before.contains(&PeerId(node as u32))));
+}

@@ -20,7 +20,7 @@ use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
 use selvedge_types::net::Lane;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time, ViewVersion};
-use selvedge_view::MemberRequest;
+use selvedge_view::{MemberRequest, View};
 
 use crate::anti_entropy::AntiEntropyMessage;
 
@@ -34,10 +34,11 @@ const RETRIES: Backoff = Backoff::new(Duration::from_millis(250), 6);
 const WAIT_PER_ITEM: Duration = Duration::from_millis(1);
 /// Health names a leftover that so many passes have not ended.
 const PASSES_TO_REPORT: u32 = 3;
-/// A peer that has come back gets most of its slots again, so it keeps a large leftover for this long
-/// after it has settled. A small one costs little to fetch again.
+/// A peer that has come back gets most of its slots again. It keeps their data for this long after it has
+/// settled, or has last been given one.
 const KEPT_FOR: Duration = Duration::from_secs(600);
-const LARGE_BYTES: u64 = 64 << 20;
+/// One that it keeps is offered meanwhile, unless it has so many names. They would fill a thin line.
+const MANY_NAMES: u64 = 1024;
 
 struct Leftover {
     pass: Pass,
@@ -50,6 +51,8 @@ struct Leftover {
     idle_passes: u32,
     /// The members that had all that was left, at the end of this epoch's last pass.
     served: Vec<PeerId>,
+    /// Whether it rests only since its slot is expected back.
+    is_kept: bool,
 }
 
 /// The giving end of every handover.
@@ -67,26 +70,24 @@ pub struct Handover {
     repaid: Option<ViewVersion>,
     /// Until when the peer expects slots back.
     keeps_until: Time,
+    /// Which ones, once it is in the target, and the view in which that last changed.
+    expected: Option<(ViewVersion, BTreeSet<SlotId>)>,
 }
 
 impl Handover {
     /// Call it once the peer's slots follow the view.
     pub fn on_view(&mut self, cx: &Cx, store: &mut LocalStore) {
         let Some(me) = store.me() else { return *self = Handover::default() };
-        let member = store.view.member(me);
-        if member.is_none_or(|it| {
-            !it.is_listed() || it.draining || it.has_bad_disk() || it.owes.is_some()
-        }) {
-            self.stop_keeping(cx.now);
-        } else if member.is_some_and(|it| it.out || !it.settled) {
-            self.keeps_until = cx.now + KEPT_FOR;
-        }
         // A missing holder hands over by a move, which the slot waits for.
         let is_left = |slot: &SlotId| !store.view.slot(*slot).missing.contains(&me);
         let left: BTreeSet<_> = store.slots.leftovers().filter(is_left).collect();
         for slot in Vec::from_iter(self.leftovers.keys().copied().filter(|it| !left.contains(it))) {
             self.remove(slot);
+            if cx.now < self.keeps_until && store.view.slot(slot).has_member(me) {
+                self.keeps_until = cx.now + KEPT_FOR;
+            }
         }
+        self.review_keeping(cx.now, &store.view, me, &left);
         for slot in left {
             let epoch = store.view.slot(slot).epoch;
             if self.leftovers.get(&slot).is_none_or(|it| it.pass.epoch != epoch) {
@@ -100,19 +101,47 @@ impl Handover {
         let passes = self.remove(slot).map_or(0, |it| it.passes);
         store.leave_slot(slot);
         let (pass, served) = (Pass::new(&store.view.slot(slot)), Vec::new());
-        let is_large = store.chunks.store().likely_bytes(slot) >= LARGE_BYTES;
-        let due = if is_large { self.keeps_until.max(cx.now) } else { cx.now };
-        self.insert(slot, Leftover { pass, page: None, due, passes, idle_passes: 0, served });
+        let segments = store.chunks.store();
+        let is_long = segments.count(segments.span(slot)) >= MANY_NAMES;
+        let waits = self.kept_until(cx.now, slot).filter(|_| is_long);
+        let (due, is_kept) = (waits.unwrap_or(cx.now), waits.is_some());
+        self.insert(
+            slot,
+            Leftover { pass, page: None, due, passes, idle_passes: 0, served, is_kept },
+        );
     }
 
-    /// Makes due what was being kept.
-    fn stop_keeping(&mut self, now: Time) {
-        if now < core::mem::take(&mut self.keeps_until) {
-            for (_, slot) in Vec::from_iter(self.resting.iter().copied()) {
-                let leftover = self.remove(slot).expect("only leftovers are queued");
-                self.insert(slot, Leftover { due: now, ..leftover });
-            }
+    /// Works out which of the slots that are `left` will come back, and makes the others due.
+    fn review_keeping(&mut self, now: Time, view: &View, me: PeerId, left: &BTreeSet<SlotId>) {
+        let member = view
+            .member(me)
+            .filter(|it| it.is_listed() && !it.draining && !it.has_bad_disk() && it.owes.is_none());
+        match member {
+            None => self.keeps_until = Time(0),
+            Some(it) if it.out || !it.settled => self.keeps_until = now + KEPT_FOR,
+            Some(_) => {}
         }
+        if self.keeps_until <= now || left.is_empty() || member.is_none_or(|it| it.out) {
+            self.expected = None;
+        } else if self.expected.as_ref().is_none_or(|it| it.0 != view.retargeted()) {
+            let own = (0..).map(SlotId).zip(view.target()).filter(|it| it.1.contains(&me));
+            self.expected = Some((view.retargeted(), own.map(|it| it.0).collect()));
+        }
+        let ended = self
+            .leftovers
+            .iter()
+            .filter(|(slot, it)| it.is_kept && self.kept_until(now, **slot).is_none());
+        for slot in Vec::from_iter(ended.map(|it| *it.0)) {
+            let leftover = self.remove(slot).expect("it has just been listed");
+            let due = if leftover.page.is_none() { now } else { leftover.due };
+            self.insert(slot, Leftover { due, is_kept: false, ..leftover });
+        }
+    }
+
+    /// Until when nothing of the slot is deleted, if it is expected back.
+    fn kept_until(&self, now: Time, slot: SlotId) -> Option<Time> {
+        let is_expected = self.expected.as_ref().is_none_or(|it| it.1.contains(&slot));
+        Some(self.keeps_until).filter(|&until| now < until && is_expected)
     }
 
     fn insert(&mut self, slot: SlotId, leftover: Leftover) {
@@ -167,7 +196,7 @@ impl Handover {
             let due = store.chunks.store().retry_at(cx.now);
             return self.insert(slot, Leftover { due, ..leftover });
         };
-        leftover.pass.conclude(cx, store, page);
+        leftover.pass.conclude(cx, store, page, self.kept_until(cx.now, slot).is_some());
         self.insert(slot, Leftover { due: cx.now, ..leftover });
     }
 
@@ -212,7 +241,9 @@ impl Handover {
                 let members = store.view.slot(slot).up;
                 members.iter().for_each(|&to| offers.entry(to).or_default().push(page.offer()));
                 leftover.due = cx.now + store.tuning.pull_timeout * u32::from(!members.is_empty());
-            } else if count == 0 && leftover.end_pass(cx, store, slot) {
+            } else if count == 0
+                && leftover.end_pass(cx, store, slot, self.kept_until(cx.now, slot))
+            {
                 continue;
             }
             self.insert(slot, Leftover { page, ..leftover });
@@ -270,8 +301,20 @@ impl Leftover {
     }
 
     /// Plans the next pass, or says that nothing is left.
-    fn end_pass(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) -> bool {
+    fn end_pass(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        slot: SlotId,
+        kept_until: Option<Time>,
+    ) -> bool {
         let ended = core::mem::replace(&mut self.pass, Pass::new(&store.view.slot(slot)));
+        self.is_kept = ended.kept == 0 && ended.has_spared;
+        if self.is_kept {
+            cx.mark("handover-keeps");
+            (self.due, self.passes, self.served) = (kept_until.unwrap_or(cx.now), 0, ended.served);
+            return false;
+        }
         if ended.kept == 0 && store.forget_slot(cx, slot) {
             return true;
         }

@@ -21,6 +21,8 @@ pub(super) struct Pass {
     /// How many items have had to stay.
     pub kept: u32,
     pub has_freed: bool,
+    /// Whether some have stayed only since the slot is expected back.
+    pub has_spared: bool,
     /// The members that have all of those.
     pub served: Vec<PeerId>,
 }
@@ -41,6 +43,7 @@ impl Pass {
             after: None,
             kept: 0,
             has_freed: false,
+            has_spared: false,
             served,
         }
     }
@@ -87,9 +90,9 @@ impl Pass {
         Ok((offer.map(|offer| Page { offer, receipts: Vec::new() }), count))
     }
 
-    /// Deletes what enough members have, of a page that [is loaded](Page::is_loaded). The journal
-    /// drops a slot's roles only all at once.
-    pub fn conclude(&mut self, cx: &mut Cx, store: &mut LocalStore, page: Page) {
+    /// Deletes what enough members have, of a page that [is loaded](Page::is_loaded), unless the peer
+    /// `spares` the slot. The journal drops a slot's roles only all at once.
+    pub fn conclude(&mut self, cx: &mut Cx, store: &mut LocalStore, page: Page, spares: bool) {
         let Offer { slot, epoch, ref items, .. } = page.offer;
         let config = store.view.slot(slot);
         assert!(config.epoch == epoch, "receipts count only in their own epoch");
@@ -103,6 +106,8 @@ impl Pass {
             if is_in_doubt || !page.is_safe(cx, &config, at) {
                 self.kept = self.kept.saturating_add(1);
                 self.served.retain(|&peer| page.has(peer, at));
+            } else if spares {
+                self.has_spared = true;
             } else if let Item::Chunk(hash, pins) = item
                 // A write that was under way may have added a pin, which the next pass offers.
                 && store.chunks.store().owed(hash).is_ok_and(|it| it.is_none_or(|it| pins.covers(&it)))
@@ -113,7 +118,7 @@ impl Pass {
                 self.has_freed |= store.chunks.store_mut().forget(cx, hash).is_ok();
             }
         }
-        if has_roles && self.kept == 0 && self.roles.is_empty() {
+        if has_roles && self.kept == 0 && !self.has_spared && self.roles.is_empty() {
             store.replicas.drop_slot(slot);
             self.has_freed = true;
         }

@@ -90,12 +90,6 @@ impl<T> Segments<T> {
         self.cells(span).map(|(_, cell)| cell.names()).sum()
     }
 
-    /// What the chunks of `slot` take, if they are of the mean size.
-    pub fn likely_bytes(&self, slot: SlotId) -> u64 {
-        let total = self.holdings.counts.tally.total;
-        self.count(self.span(slot)) * (total.bytes / total.chunks.max(1))
-    }
-
     /// A digest of what [`pinned`](Segments::pinned) lists. That of a slot is never loading.
     pub fn summary(&self, span: Span) -> Known<Summary> {
         let (mut summary, index) = (Summary::default(), &self.holdings.index);
