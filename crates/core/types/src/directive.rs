@@ -57,9 +57,9 @@ pub enum Meeting {
     Starting,
     /// It waits for a view, as do these others, which have lately greeted it.
     Waiting(Founder, Vec<Founder>),
-    /// Its folder belongs to a history.
+    /// Its folder belongs to a history. That `serves` if it has a majority, and every slot a quorum.
     #[allow(missing_docs)]
-    Bound { name: SmolStr, history: History, has_majority: bool },
+    Bound { name: SmolStr, history: History, serves: bool },
 }
 
 /// The order to take a fabric over.

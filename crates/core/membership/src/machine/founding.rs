@@ -8,7 +8,8 @@ use crate::wire::MembershipMessage as Message;
 use alloc::collections::BTreeMap;
 use selvedge_types::directive::{Founder, Meeting};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Bytes, Cx, Duration, History, SmolStr, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, History, SlotId, SmolStr, Time, ViewVersion};
+use selvedge_view::View;
 
 /// What a peer with no view waits for.
 pub const AWAITS_VIEW: &str = "the peer has no view yet. It waits for a seed that has one or, if \
@@ -20,6 +21,11 @@ const MOST_GREETERS: usize = 8192;
 
 /// The founders that have greeted this one, and when. The order can't dial those behind NAT.
 pub(super) type Greeters = BTreeMap<SmolStr, (Founder, Time)>;
+
+fn has_all_quorums(view: &View) -> bool {
+    view.up_count() == view.roster_len()
+        || (0..view.slot_count()).all(|slot| view.slot(SlotId(slot)).is_quorum(|_| true))
+}
 
 impl Membership {
     fn as_founder(&self) -> Option<Founder> {
@@ -42,7 +48,7 @@ impl Membership {
             None => Meeting::Bound {
                 name: self.presence.identity.name.clone(),
                 history: self.history(),
-                has_majority: self.has_majority(now),
+                serves: self.has_majority(now) && self.view.as_deref().is_some_and(has_all_quorums),
             },
         }
     }

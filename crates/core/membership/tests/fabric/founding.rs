@@ -52,6 +52,24 @@ fn founders_wait_for_the_order_which_one_passes_on_whoever_restarts() {
 }
 
 #[test]
+fn a_fabric_is_founded_only_once_every_slot_serves_which_needs_no_absent_founder() {
+    for leaves_out in [false, true] {
+        let (mut world, view) = waiting(1, 10, 7);
+        let view = view.without(|it| leaves_out && *it.name >= *"p7").unwrap();
+        tell(&mut world, 0..7, &view);
+        world.converge(ms(20_000));
+        world.until(ms(5000), |world| world.serves(0));
+        let is_founded =
+            |world: &World| matches!(meet(world, 0), Some(Meeting::Bound { serves: true, .. }));
+        assert_eq!(is_founded(&world), leaves_out);
+        (7..10).for_each(|at| world.start(at));
+        world.converge(ms(20_000));
+        assert!(world.view(0).members().all(|(_, it)| it.takes_slots()));
+        world.until(ms(5000), is_founded);
+    }
+}
+
+#[test]
 fn a_seed_tells_the_order_of_the_founders_that_have_greeted_it() {
     let (world, view) = waiting(1, 5, 5);
     let Some(Meeting::Waiting(_, greeters)) = meet(&world, 0) else { panic!("it does not wait") };

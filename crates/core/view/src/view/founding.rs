@@ -74,12 +74,17 @@ impl View {
             return Ok(self);
         }
         let regions = Arc::new(self.body.regions_with(named).map_err(FoundingError)?);
-        let body = Body { regions: regions.clone(), layout: Arc::default(), ..self.body };
-        let rows = placed(body.clone().seal(None).target());
-        let Body { header, members, sites, declared, .. } = body;
-        let body = Declared::new(declared.kinds.clone())
-            .and_then(|declared| Body::assemble(header, members, rows, sites, declared));
-        Ok(Body { regions, ..body.map_err(FoundingError)? }.seal(None))
+        placed_anew(Body { regions, ..self.body })
+    }
+
+    /// This first view with no slot on the founders that are `absent`, which may never start. They are out
+    /// until they do.
+    pub fn without(mut self, absent: impl Fn(&Member) -> bool) -> Result<View, FoundingError> {
+        for id in 0..self.body.members.len() as u32 {
+            let member = self.body.members.get_mut(id);
+            member.out = absent(member);
+        }
+        placed_anew(self.body)
     }
 
     /// This first view as the order to found gives it, having met each founder as `founder_of` says.
@@ -135,6 +140,15 @@ fn found(founding: Founding, size_of: &dyn Fn(usize) -> Option<u64>) -> Result<V
         Declared::new(declared)?,
     )?
     .seal(None))
+}
+
+fn placed_anew(body: Body) -> Result<View, FoundingError> {
+    let body = Body { layout: Arc::default(), ..body };
+    let rows = placed(body.clone().seal(None).target());
+    let Body { header, members, sites, declared, regions, .. } = body;
+    let body = Declared::new(declared.kinds.clone())
+        .and_then(|declared| Body::assemble(header, members, rows, sites, declared));
+    Ok(Body { regions, ..body.map_err(FoundingError)? }.seal(None))
 }
 
 fn placed(target: Vec<Holders>) -> Rows {

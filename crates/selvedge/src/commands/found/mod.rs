@@ -116,7 +116,7 @@ struct Round {
     /// Those that have no view, with where they were dialled, unless a seed has told of them.
     waiting: BTreeMap<SmolStr, (Founder, Option<SocketAddr>)>,
     bound: BTreeMap<SmolStr, History>,
-    has_majority: bool,
+    serves: bool,
 }
 
 impl Founders {
@@ -152,9 +152,9 @@ impl Founders {
                         round.waiting.entry(other.name.clone()).or_insert((other, None));
                     }
                 }
-                Meeting::Bound { name, history, has_majority } => {
+                Meeting::Bound { name, history, serves } => {
                     round.bound.insert(name, history);
-                    round.has_majority |= has_majority;
+                    round.serves |= serves;
                 }
             }
         }
@@ -186,6 +186,8 @@ impl Founders {
                     Some((founder, _)) => founder.clone(),
                     None => member.on_disk(Incarnation(random())),
                 });
+                let is_absent = |it: &Member| !waiting.contains_key(&it.name);
+                let view = if missing.is_empty() { view } else { view.without(is_absent)? };
                 return Ok((view, round));
             }
             ensure!(
@@ -197,7 +199,7 @@ impl Founders {
         }
     }
 
-    /// Gives `view` to the disks that it names, until the fabric has a majority. It begins with those
+    /// Gives `view` to the disks that it names, until every slot serves. It begins with those
     /// that `round` has found, since another would dial thousands again.
     async fn tell(
         &self,
@@ -219,7 +221,7 @@ impl Founders {
         };
         let mut refused = BTreeSet::new();
         loop {
-            let Round { waiting, bound, has_majority } = round;
+            let Round { waiting, bound, serves } = round;
             if let Some((name, other)) = bound.iter().find(|it| *it.1 != history) {
                 bail!("{name} belongs to {other}, and not to {history}");
             }
@@ -227,7 +229,7 @@ impl Founders {
             let told = stream::iter(untold.filter_map(|it| it.1)).map(refusal);
             let told: Vec<_> = told.buffer_unordered(TOLD_AT_ONCE).collect().await;
             refused.extend(told.into_iter().flatten());
-            if has_majority {
+            if serves {
                 return Ok(());
             }
             self.check_refusals()?;
@@ -246,7 +248,7 @@ impl Founders {
             if is_late {
                 let silent = names(view, |it| !bound.contains_key(&it.name));
                 ensure!(silent.is_empty(), "start {}, and give the order again", list(&silent));
-                bail!("the founders have the order, but no majority yet. See `selvedge status`");
+                bail!("the founders have the order, but don't serve yet. See `selvedge status`");
             }
             tokio::time::sleep(PAUSE).await;
             round = self.round().await;
