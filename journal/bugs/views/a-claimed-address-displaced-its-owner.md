@@ -30,4 +30,4 @@
 
 **What stays.** In a roster of over 17, nine clones whose resolvers agree among themselves vouch for each other.
 
-**Tests.** `names.rs` and `machines_that_resolve_their_own_names_fork_nothing` in membership's model, and `claims.rs` of the links.
+**Tests.** `names.rs` and `machines_that_resolve_their_own_names_fork_nothing` in membership's model, and `claims.rs` of the links. In sweeps, two of three twins now claim their originals' addresses, and the planted bug `member-trusts-claims` is the old behaviour.

@@ -45,6 +45,7 @@ pub const PLANTED: &[&str] = &[
     "member-forgets-unasked",
     "member-trusts-restart",
     "member-keeps-old-addresses",
+    "member-trusts-claims",
 ];
 
 /// Who a peer is, as its operator and its credentials say.

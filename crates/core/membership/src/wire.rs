@@ -119,6 +119,11 @@ pub enum TakeOverMessage {
     Enlist { was: History, order: u64, until: Stamp },
     /// All but the `absent` have stored it, and are at these addresses. The receiver may vote.
     Warrant { order: u64, absent: Vec<PeerId>, sightings: Vec<Sighting>, until: Stamp },
+    /// To an address that the take-over `by` has left so long ago. One that has turned out to be a
+    /// rehearsal gives no age. This and the next get no standing.
+    Replaced { by: History, age: Option<Duration> },
+    /// A peer of the replaced history has not stopped for that. It says whether its fabric goes on.
+    Runs { by: History, goes_on: bool },
 }
 
 /// What a take-over must know of a process, besides the view and the history in its envelope.

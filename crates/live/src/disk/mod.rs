@@ -304,6 +304,11 @@ impl Disk {
         self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
     }
 
+    /// Its folder.
+    pub fn path(&self) -> &std::path::Path {
+        self.folder.path()
+    }
+
     /// Whether it has met [`Replaced`]. No later change succeeds.
     pub fn is_replaced(&self) -> bool {
         self.shared.is_replaced.load(SeqCst)

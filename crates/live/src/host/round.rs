@@ -80,8 +80,7 @@ impl EventLoop {
         links.flush();
         peer.on_sent(clock.now().time);
         peer.book_upload(began, links.take_overhead());
-        // Without a majority nobody can be marked down, so the view's addresses may be stale.
-        let view = peer.view().filter(|_| peer.has_majority(began));
+        let view = peer.view_for_claims(began);
         let version = view.map(|view| view.version());
         if std::mem::replace(&mut self.reserved, version) != version {
             links.reserve(view.cloned());
@@ -263,7 +262,14 @@ impl EventLoop {
                 {
                     self.ending = Some(Err(StartsOver(cause.clone()).into()));
                 }
-                Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
+                Event::Fatal(cause) => {
+                    if peer.has_vacated()
+                        && let Err(error) = crate::vacated::mark_own(disk.path())
+                    {
+                        tracing::error!("can't keep peers from starting on this folder: {error}");
+                    }
+                    self.ending = Some(Err(anyhow!("{cause}")));
+                }
                 Event::TokenRefused { token, cause } => links.dismiss(*token, cause),
                 Event::ViewAdopted { version, .. } => {
                     is_parting.send_replace(peer.is_parting());

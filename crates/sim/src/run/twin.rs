@@ -23,6 +23,14 @@ impl Runner<'_> {
         };
         self.begin("twin");
         let name = self.rng.pick(&outlook.connected);
+        // A copy has its original's options, and perhaps its folder. Nothing can stop one of a sole peer.
+        if view.roster_len() > 1 && !self.rng.one_in(3) {
+            self.world.shared.net.hosts[twin as usize].poses_as = Some(name);
+            if self.rng.one_in(2) {
+                let files = self.world.node(name).disk.files.clone();
+                self.world.with(twin, |node, _, _| node.disk.files = files);
+            }
+        }
         self.fleet.start_as(&mut self.world, twin, name, &view);
         let runs = |run: &mut Self| {
             let process = run.world.node(twin).process.as_ref();

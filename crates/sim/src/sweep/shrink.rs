@@ -53,7 +53,7 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 20] = [
+const SETTINGS_CHANGES: [Change<Settings>; 21] = [
     |settings| (settings.hoard_kb, settings.hoard_keeps_up) = (0, false),
     |settings| settings.upgrade = false,
     |settings| settings.mayflies = false,
@@ -62,6 +62,7 @@ const SETTINGS_CHANGES: [Change<Settings>; 20] = [
     |settings| settings.on_miss = false,
     |settings| settings.rollout = None,
     |settings| settings.twin = false,
+    |settings| settings.take_over = false,
     |settings| settings.heaviest = 1,
     |settings| settings.host = Settings::default().host,
     |settings| settings.couriers = 0,

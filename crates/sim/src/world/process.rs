@@ -62,6 +62,7 @@ impl Machine {
 pub struct Process {
     pub machine: Machine,
     pub links: Links,
+    pub claims: super::claims::Claims,
     pub mappings: super::datagrams::Mappings,
     pub probes: ProbeLinks,
     pub losses: Losses,
@@ -91,6 +92,7 @@ impl Process {
         Process {
             machine,
             links: Links::default(),
+            claims: Default::default(),
             mappings: Default::default(),
             probes: ProbeLinks::default(),
             losses: Losses::default(),

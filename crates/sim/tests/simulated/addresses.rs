@@ -57,6 +57,22 @@ fn without_names_a_minority_comes_back_at_new_addresses_and_a_majority_waits() {
 }
 
 #[test]
+fn a_fabric_is_taken_over_with_all_that_it_had_and_no_copy_displaces_a_peer() {
+    let scenario = "
+        name = 'taken-over'
+        duration = '5s'
+        fabric = { peers = 5, sites = 3, roles = 30, slots = 64 }
+        load = { rate = 50, preload_chunks = 30 }
+        sim = { take_over = true, twin = true }";
+    let scenario = Scenario::parse(scenario).unwrap();
+    each_seed(0..12, |seed| {
+        let run = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
+        assert!(run.report.ok, "seed {seed}: {}", run.report);
+        assert_eq!(run.marks.get("member-enlisted"), Some(&5), "seed {seed}");
+    });
+}
+
+#[test]
 fn a_fabric_whose_votes_go_through_relays_comes_back_at_new_addresses() {
     run("peers = 150, sites = 6", &restart("power_loss", "peers:100%"));
 }

@@ -128,7 +128,7 @@ impl Membership {
             [] => presence.member(&view).is_some_and(|it| it.address == address),
             found => found.iter().all(is_own),
         };
-        if !is_here && !cx.bug("member-trusts-own-resolver") {
+        if !is_here {
             self.own_name.objection = Some(format!("for the peer {by} it leads to {found:?}"));
             return;
         }

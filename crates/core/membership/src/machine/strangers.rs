@@ -15,7 +15,7 @@ const TELL_EVERY: Duration = Duration::from_millis(10);
 const TELL_BURST: Duration = Duration::from_secs(1);
 /// A peer gives way to a later history after so long without a majority. A rehearsal within reach must
 /// not end a fabric that serves.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// An empty folder stays with the history that it first met for so long, unless that admits its peer.
 const TRIAL: Duration = Duration::from_secs(8);
 /// A view that was refused is fetched again after so long, since who has a majority may have changed.
@@ -239,11 +239,11 @@ impl Membership {
     /// Whether this peer may end those of earlier histories. A restore that has decided nothing may be one
     /// folder that was marked by mistake, and a peer without a majority a stray whose skip went further.
     pub(super) fn outlives_others(&self, now: Time) -> bool {
-        self.history().restored_in().is_some() && self.has_majority(now)
+        self.history().restored_in().is_some() && self.has_majority(now) && !self.is_rehearsal()
     }
 
     /// Whether the folder has nothing but the views that it took when it was empty.
-    fn is_borrowing(&self) -> bool {
+    pub(super) fn is_borrowing(&self) -> bool {
         let member = self.view.as_ref().and_then(|view| self.presence.member(view));
         let is_unused = |first| member.is_none_or(|it| it.admitted <= first);
         let lineage = &self.view_log.lineage;

@@ -105,6 +105,7 @@ impl Membership {
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             due = due.min(self.check_address(cx, &view)).min(self.confirm_name(cx, &view));
             due = due.min(self.seek_fabric(cx, &view));
+            due = due.min(self.greet_replaced(cx, &view));
             self.answer_take_overs(cx, &view);
             due = due.min(self.campaign(cx, &view)).min(self.visit_seeds(cx, &view));
             let id = self.presence.id.filter(|_| !self.presence.is_stray(&view));

@@ -6,8 +6,8 @@ mod record;
 mod start_marks;
 mod verdict;
 
-pub(crate) use record::Token;
 pub use record::founding_files;
+pub(crate) use record::{Replaced, Token};
 
 use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
@@ -67,6 +67,7 @@ pub(crate) struct Recovered {
 pub(crate) struct ViewLog {
     pub journal: Journal,
     pub lineage: Lineage,
+    pub replaced: Vec<Replaced>,
     fabric: FabricId,
     name: SmolStr,
     incarnation: Incarnation,
@@ -112,6 +113,7 @@ impl ViewLog {
         ViewLog {
             journal: Journal::open(cx, Area::Views, PREFIX, tuning.journal.clone()),
             lineage: Lineage::default(),
+            replaced: Vec::new(),
             fabric: me.fabric,
             name: me.name.clone(),
             incarnation,
@@ -234,6 +236,7 @@ impl ViewLog {
                 }
                 self.lineage.replay(stored);
             }
+            Record::Replaced(all) => self.replaced = all,
             Record::Partings(..) => {}
             Record::Clocks(clocks) => (recovered.clocks, self.clocks) = (clocks, Some(bytes)),
         }
@@ -553,8 +556,9 @@ impl ViewLog {
         let owner = Record::Owner { fabric: self.fabric, name: self.name.clone() };
         let starts = self.starts.iter().map(|&start| Record::Started(start));
         let closed = self.closed.map(|(by, token)| Record::Closed(by, token));
+        let replaced = (!self.replaced.is_empty()).then(|| Record::Replaced(self.replaced.clone()));
 
-        let rest = closed.into_iter().chain(self.served_by.map(Record::Served));
+        let rest = closed.into_iter().chain(self.served_by.map(Record::Served)).chain(replaced);
         let about = [owner].into_iter().chain(starts).chain(rest).map(|record| record.encode());
         self.journal.begin_checkpoint();
         // On both sides, so that no one bad spot leaves the view without its history.
@@ -579,6 +583,11 @@ impl ViewLog {
     pub fn change_history(&mut self, history: History, version: ViewVersion) {
         (self.lineage.history, self.lineage.backed_up) = (history, version);
         self.history_at = self.journal.append(Record::Lineage(self.lineage).encode());
+    }
+
+    pub fn change_replaced(&mut self, change: impl FnOnce(&mut Vec<Replaced>)) {
+        change(&mut self.replaced);
+        self.journal.append(Record::Replaced(self.replaced.clone()).encode());
     }
 
     pub fn note_chunks_found(&mut self, end: Option<(u32, u64)>) {

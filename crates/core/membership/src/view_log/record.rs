@@ -6,6 +6,7 @@ use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
 use core::ops::Range;
 use selvedge_store::Journal;
+use selvedge_types::net::SocketAddr;
 use selvedge_types::{Bytes, FabricId, History, Incarnation, SmolStr, ViewVersion};
 use selvedge_view::{Clocks, OldAddress, View};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,21 @@ pub(super) enum Record {
     Lineage(Lineage),
     /// The journal has lost the record of this start, which was the last to serve from the folder.
     Served(Incarnation),
+    /// All that the folder remembers of the histories that it has taken over, oldest first.
+    Replaced(Vec<Replaced>),
+}
+
+/// What a folder remembers of a history that it has helped to take over.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Replaced {
+    /// The take-over, as it was while it was pending.
+    pub by: History,
+    /// When that was, by this machine's wall clock.
+    pub wall_ms: u64,
+    /// Those of the addresses that it left which this peer greets.
+    pub addresses: Vec<SocketAddr>,
+    /// Whether the replaced fabric has been found to go on.
+    pub goes_on: bool,
 }
 
 impl Record {

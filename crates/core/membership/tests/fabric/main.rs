@@ -14,6 +14,7 @@ mod moves;
 mod names;
 mod orders;
 mod pace;
+mod replaced;
 mod schedules;
 mod waits;
 mod wandering;

@@ -84,14 +84,14 @@ fn outside_the_assumptions_one_machine_that_is_cloned_with_its_memory_forks_the_
 }
 
 /// Copies the folders of these hosts to new ones, and gives those.
-fn copy(world: &mut World, hosts: impl IntoIterator<Item = usize>) -> Vec<usize> {
+pub fn copy(world: &mut World, hosts: impl IntoIterator<Item = usize>) -> Vec<usize> {
     let copies = Vec::from_iter(hosts.into_iter().map(|from| world.copy_host(from)));
     let seeds = Vec::from_iter((0..world.hosts.len()).map(address));
     copies.iter().for_each(|&at| world.hosts[at].identity.seeds = seeds.clone());
     copies
 }
 
-fn start_copies(world: &mut World, copies: &[usize]) {
+pub fn start_copies(world: &mut World, copies: &[usize]) {
     copies.iter().for_each(|&at| move_away(world, at));
 }
 
@@ -243,7 +243,7 @@ fn refusals_from_behind_a_cut_replace_no_peer_that_runs() {
 }
 
 /// Ends the first `peers`, and gives images of them. Each side knows only its own addresses.
-fn make_images(world: &mut World, peers: usize) -> Vec<usize> {
+pub fn make_images(world: &mut World, peers: usize) -> Vec<usize> {
     let images = copy(world, 0..peers);
     for (at, &image) in images.iter().enumerate() {
         world.hosts[image].identity.seeds = images.iter().copied().map(address).collect();
@@ -267,7 +267,13 @@ fn assert_waiting(world: &mut World, strays: &[usize]) {
 
 /// Gives the order at `at`, and waits until all that run are up.
 #[track_caller]
-fn take_over(world: &mut World, at: usize) {
+pub fn take_over(world: &mut World, at: usize) {
+    give_take_over(world, at);
+    world.converge(ms(30_000));
+}
+
+#[track_caller]
+pub fn give_take_over(world: &mut World, at: usize) {
     let until = world.hosts[at].machine.as_ref().unwrap().stamp(world.net.now() + ms(20_000));
     let addresses = (0..world.hosts.len()).map(address).collect();
     let (order, mut progress) = (TakeOver { id: 1, until, accepts_loss: false, addresses }, None);
@@ -276,7 +282,6 @@ fn take_over(world: &mut World, at: usize) {
         world.run(ms(100));
     }
     assert!(matches!(progress, Some(TakingOver::Begun { .. })), "{progress:?}");
-    world.converge(ms(30_000));
 }
 
 #[test]
@@ -388,14 +393,6 @@ fn an_old_folder_changes_nothing_in_a_fabric_that_was_taken_over_and_exits_witho
         assert!((peers..2 * peers).all(|at| world.serves(at)), "seed {seed}, {peers} peers");
         assert_eq!(world.view(peers).digest(), before, "seed {seed}, {peers} peers");
     }
-}
-
-/// Each side has a majority, so neither gives way.
-#[test]
-#[should_panic(expected = "both sides serve")]
-fn outside_the_assumptions_most_old_folders_go_on_beside_a_fabric_that_was_taken_over() {
-    let world = taken_over_beside_old_folders(1, 3);
-    assert!(!(0..6).all(|at| world.serves(at)), "both sides serve");
 }
 
 #[test]

@@ -126,6 +126,11 @@ impl View {
         self.body.beginnings.cold_starts.iter().any(|it| it.0.0 == earlier.version().0 + 1)
     }
 
+    /// The version of its last cold start.
+    pub fn last_cold_start(&self) -> Option<ViewVersion> {
+        self.body.beginnings.cold_starts.last().map(|it| it.0)
+    }
+
     /// Whether most members of `earlier` still have the processes that it lists.
     pub fn keeps_most_of(&self, earlier: &View) -> bool {
         let is_kept = |&(peer, member): &(_, &Member)| {

@@ -9,6 +9,7 @@
 //! pending history that it finds.
 
 mod campaign;
+mod replacing;
 
 use super::Membership;
 use crate::presence::Ending;
@@ -16,6 +17,7 @@ use crate::wire::{MembershipMessage as Message, Standing, TakeOverMessage};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{boxed::Box, vec::Vec};
 use campaign::Campaign;
+use replacing::Replacing;
 use selvedge_types::dating::Stamp;
 use selvedge_types::directive::Lacks;
 use selvedge_types::net::{Sender, SocketAddr};
@@ -33,6 +35,7 @@ const MOST_CONTACTS: usize = 1 << 14;
 pub(super) struct TakeOvers {
     campaign: Option<Campaign>,
     warrant: Option<Warrant>,
+    replacing: Replacing,
     /// Those who wait for its standing.
     askers: BTreeSet<SocketAddr>,
     lacks: Lacks,
@@ -111,6 +114,12 @@ impl Membership {
         match message {
             TakeOverMessage::Standing(standing) => {
                 return self.on_standing(cx, from, sender, *standing);
+            }
+            TakeOverMessage::Replaced { by, age } => {
+                return self.on_replaced(cx, (from, sender), by, age);
+            }
+            TakeOverMessage::Runs { by, goes_on } => {
+                return self.on_replaced_runs(cx, (from, sender), by, goes_on);
             }
             TakeOverMessage::Enlist { was, order, until }
                 if is_in_time(until) && was == self.history() =>
@@ -191,6 +200,7 @@ impl Membership {
         if self.take_overs.warrant.replace(warrant).is_none() {
             cx.info("an operator has taken the fabric over with this peer".into());
         }
+        self.note_replaced(cx, &view, sightings);
         self.review_rights(&view);
         self.on_addresses(cx, sightings);
         self.proposer_client.forgive();
