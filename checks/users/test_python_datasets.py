@@ -219,3 +219,12 @@ def test_a_tree_whose_paths_pass_the_systems_limit_is_fetched(
     datasets.fetch("obs", tmp_path / "copy")
     found = subprocess.check_output(["find", tmp_path / "copy", "-type", "f", "-printf", "%d %s"])
     assert found == b"200 4"
+
+
+def test_every_step_and_range_of_an_address_may_be_escaped(fabric: Fabric) -> None:
+    datasets = Client.local(fabric.folder).datasets
+    datasets.tag("obs", datasets.publish("obs", {"f": b"0123456789"}, public=True), "v1.0")
+    assert b"".join(datasets.read("obs@v1.0/f")) == b"0123456789"
+    for version in ["1", "latest", "v1.0"]:
+        answer = urllib3.request("GET", f"{fabric.url(0)}/d/obs/{version}/f?bytes=4%2D5")
+        assert (answer.status, answer.data) == (206, b"45")

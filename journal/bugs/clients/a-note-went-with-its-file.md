@@ -17,3 +17,5 @@ Notes of earlier releases have no mark, and are believed as before until their f
 A true MD5 would have to be stored with each file, and a false one makes other tools report damage.
 
 **Tests.** The last in `test_fetching_folders.py`, `test_fsspec.py` and `test_python_datasets.py`, and the last two in `test_single_files.py`.
+
+The same test found that a tag with a dot could not be read from Python, since the gateway decoded every step of an address but the version, and that `?bytes=` was neither decoded nor kept by a redirect. `test_every_step_and_range_of_an_address_may_be_escaped` shows those.

@@ -75,6 +75,7 @@ impl Fabric for OnBehalf {
             .upload
             .as_ref()
             .filter(|_| matches!(operation, Operation::Put { .. } | Operation::PutPinned { .. }));
+        let is_basis = matches!(&operation, Operation::Query(it) if it.method == "basis");
         let (began, outcome) = (Instant::now(), self.peer.execute(operation));
         let outcome = match storer {
             Some(on) => on.storing(outcome).await,
@@ -82,6 +83,10 @@ impl Fabric for OnBehalf {
         };
         if outcome.is_err() && began.elapsed() >= SILENCE && self.is_closing.load(Relaxed) {
             self.has_given_up.store(true, Relaxed);
+        }
+        if is_basis && outcome.is_ok() {
+            // The catalog counts the time from its basis on, and this peer that before.
+            self.given.confirm(&self.peer.handle).await?;
         }
         outcome
     }

@@ -238,7 +238,8 @@ async fn route(gateway: &Gateway, on: &Arc<Connection>, head: &Parts, asked: &mu
         };
     }
     let named = if version.is_empty() && path.is_empty() { "latest" } else { version };
-    let reference = Reference::new(name, named, &Vec::from_iter(percent_decode_str(path)))?;
+    let reference =
+        Reference::new(name, &super::decode(named)?, &Vec::from_iter(percent_decode_str(path)))?;
     let closed = || refusal.unwrap_or_else(|| permit::closed(name));
     let is_tagged = reference.has_tag();
     // A stranger learns nothing of a private dataset's tags.
@@ -293,6 +294,7 @@ async fn route(gateway: &Gateway, on: &Arc<Connection>, head: &Parts, asked: &mu
     {
         reply.headers_mut().insert("selvedge-on-miss", HeaderValue::from_static("true"));
     }
+    latest::pass_on_range(head, &mut reply);
     label(&mut reply, &dataset, is_changing);
     file::name_charset(&mut reply);
     release(&datasets, reply).await

@@ -11,6 +11,7 @@ use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue};
 use hyper::{StatusCode, http::request::Parts};
+use selvedge_live::PeerHandle;
 use selvedge_types::dating::Stamp;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Topic};
 use selvedge_types::{Duration, Incarnation, SmolStr, Time};
@@ -29,12 +30,14 @@ pub const SEND_AGAIN: &str = "send it again within 10 s, with this answer's stam
 #[derive(Clone, Copy)]
 pub struct Given {
     at: Instant,
-    is_stamped: bool,
+    /// With a stamp, the clock that this peer had then. It takes another when it finds that its
+    /// machine has slept or was missed, for `at` counts neither.
+    clock: Option<Incarnation>,
 }
 
 impl Given {
     fn now() -> Given {
-        Given { at: Instant::now(), is_stamped: false }
+        Given { at: Instant::now(), clock: None }
     }
 
     /// Refuses a change that is too old.
@@ -42,7 +45,7 @@ impl Given {
         let given = match head.headers.get(STAMP) {
             _ if head.method.is_safe() => return Ok(Given::now()),
             Some(stamp) => Box::pin(Given::by_stamp(gateway, stamp)).await?,
-            None => Given { at: on.presence().arrived, is_stamped: false },
+            None => Given { at: on.presence().arrived, clock: None },
         };
         Ok(given.check().map(|()| given)?)
     }
@@ -50,9 +53,10 @@ impl Given {
     async fn by_stamp(gateway: &Gateway, text: &HeaderValue) -> Result<Given, Error> {
         let bad = || Error::invalid("Selvedge-Stamp is not one that GET /v1/stamp gives");
         let ((stamp, name), asked) = (parse(text).ok_or_else(bad)?, Instant::now());
-        let mut present = Some(gateway.visit(|host| host.peer().stamp(host.now().time)).await?);
+        let own = gateway.visit(|host| host.peer().stamp(host.now().time)).await?;
+        let mut present = Some(own);
         // A balancer may have sent the request for the stamp elsewhere.
-        if present.is_some_and(|own| own.clock != stamp.clock)
+        if own.clock != stamp.clock
             && let Some(peer) = gateway.view().await?.find(name)
             && let Done::Report(json) =
                 gateway.peer.execute(Operation::Inspect { peer, topic: Topic::Stamp }).await?
@@ -61,13 +65,24 @@ impl Given {
         }
         let present = present.filter(|it| it.clock == stamp.clock && it.at >= stamp.at);
         let at = asked - present.map_or(LIFE, |it| LIFE.min(it.at - stamp.at));
-        Ok(Given { at, is_stamped: true })
+        Ok(Given { at, clock: Some(own.clock) })
+    }
+
+    /// Refuses a stamped change if the machine has stood still since. Only the others can tell it
+    /// of a freeze, so it asks them.
+    pub async fn confirm(self, peer: &PeerHandle) -> Result<(), Failure> {
+        let Some(then) = self.clock else { return Ok(()) };
+        peer.execute(Operation::ConfirmView).await?;
+        match peer.visit(|host| host.peer().stamp(host.now().time).clock).await {
+            Some(now) if now == then => Ok(()),
+            _ => Err(too_old()),
+        }
     }
 
     /// For a request whose body may rightly take long. With no stamp, its sender is taken to wait
     /// while it keeps its connection open. Bytes show nothing, since they outlast a close in buffers.
     pub fn while_open(self, on: &Connection) -> Given {
-        let heard = on.presence().waited_until().filter(|_| !self.is_stamped);
+        let heard = on.presence().waited_until().filter(|_| !self.is_stamped());
         Given { at: self.at.max(heard.unwrap_or(self.at)), ..self }
     }
 
@@ -81,22 +96,17 @@ impl Given {
     }
 
     pub fn check(self) -> Result<(), Failure> {
-        if self.age() < LIFE {
-            return Ok(());
-        }
-        let cause = "the request or its stamp may be over 10 s old, so its sender may have given it up; \
-            send it again with a new stamp, or give a long upload ?revision=N in place of one";
-        Err(Failure::Refused { cause: cause.into(), retry_after: Duration::ZERO })
+        if self.age() < LIFE { Ok(()) } else { Err(too_old()) }
     }
 
     pub fn is_stamped(self) -> bool {
-        self.is_stamped
+        self.clock.is_some()
     }
 
     /// Refuses a change that may have waited for any time before it arrived.
     pub fn stamped(self) -> Result<Stamped, Error> {
         self.check()?;
-        self.is_stamped.then_some(Stamped(self)).ok_or_else(|| undated(SEND_AGAIN))
+        self.is_stamped().then_some(Stamped(self)).ok_or_else(|| undated(SEND_AGAIN))
     }
 
     /// An order that undoes nothing however late it comes, with the time that it has left.
@@ -119,6 +129,12 @@ impl Stamped {
     pub fn call(self, invocation: Invocation, key: Option<SmolStr>) -> Operation {
         Operation::LateCall { invocation, key, waited: self.0.age() }
     }
+}
+
+fn too_old() -> Failure {
+    let cause = "the request or its stamp may be over 10 s old, so its sender may have given it up; \
+        send it again with a new stamp, or give a long upload ?revision=N in place of one";
+    Failure::Refused { cause: cause.into(), retry_after: Duration::ZERO }
 }
 
 fn parse(text: &HeaderValue) -> Option<(Stamp, &str)> {

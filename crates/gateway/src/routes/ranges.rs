@@ -8,6 +8,7 @@ use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, HeaderValue, IF_RANGE, RANGE,
 };
 use hyper::{Method, StatusCode, http::request::Parts};
+use percent_encoding::percent_decode_str;
 use selvedge_types::{Bytes, Hash};
 use std::ops::Range;
 
@@ -44,7 +45,8 @@ pub fn wanted(
     // A cache leaves the header out, even where it may not keep the file.
     let mut pairs = head.uri.query().unwrap_or_default().split('&');
     let in_query = pairs.find(|it| rules != Rules::S3 && it.starts_with("bytes="));
-    let asked = in_query.or_else(|| head.headers.get(RANGE)?.to_str().ok());
+    let in_query = in_query.map(|it| percent_decode_str(it).decode_utf8_lossy());
+    let asked = in_query.as_deref().or_else(|| head.headers.get(RANGE)?.to_str().ok());
     let Some(Ok(ranges)) = asked.filter(|_| is_heeded).map(parse_range_header) else {
         return Ok(Vec::new());
     };

@@ -4,7 +4,7 @@ use super::parameter;
 use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::routes::listing;
-use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::header::{CACHE_CONTROL, HeaderValue, LOCATION};
 use hyper::http::request::Parts;
 use selvedge_dataset::{Address, Dataset, escape};
 
@@ -13,7 +13,7 @@ use selvedge_dataset::{Address, Dataset, escape};
 const QUERY: &str = "latest";
 
 pub fn has_led_here(head: &Parts) -> bool {
-    head.uri.query() == Some(QUERY)
+    head.uri.query().is_some_and(|it| it.split('&').next() == Some(QUERY))
 }
 
 /// The version that the earlier pages of a list were from.
@@ -32,6 +32,16 @@ fn numbered(address: &Address, dataset: &Dataset, path: &str) -> String {
 /// A tool that resumes the download then asks for the number.
 pub fn redirect(address: &Address, dataset: &Dataset, path: &str) -> Reply {
     lead(&numbered(address, dataset, path), "")
+}
+
+/// Has a redirect to a file keep the range in the request's query.
+pub fn pass_on_range(head: &Parts, reply: &mut Reply) {
+    if let (Some(range), Some(to)) = (parameter(head, "bytes="), reply.headers().get(LOCATION))
+        && let Some(to) = to.to_str().ok().filter(|it| it.contains(&format!("?{QUERY}")))
+    {
+        let to = reply::header(format!("{to}&bytes={}", escape(&range)));
+        reply.headers_mut().insert(LOCATION, to);
+    }
 }
 
 pub fn lead(to: &str, value: &str) -> Reply {
