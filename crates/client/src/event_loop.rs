@@ -123,7 +123,7 @@ impl State {
                     let arrived = self.clock.time_of(arrived);
                     self.handle(ClientInput::Datagram { from, bytes, stride, arrived })
                 }
-                Arrival::Shown(_)
+                Arrival::Shown(..)
                 | Arrival::Removed(_)
                 | Arrival::AddressTaken(_)
                 | Arrival::Expired(_) => {}

@@ -7,7 +7,7 @@
 | A list of 20,000 links into a long chain held a thread for over a minute, and on one core the peer | Following links never waited while their pages were at hand, and dead ends counted for nothing | Each name costs a step. It yields every 256, and a page has 500,000. That replaces S3's own limit on linked names |
 | 2,000 watches took a peer of 256 MiB to 1.8 GB, by one larger answer or by large arguments | A watch paid for its first answer only | It pays for its argument, and for each answer before it keeps it. Watches get three quarters of the connections |
 | An archive of 10 KB kept a core busy, past its token's revocation | Holes were hashed without limit, and equal chunks cause no request | An upload checks its token every 2 s. An archive may have 4 TiB of holes: 16 GiB was tried first, but refuses real disk images, and a sender can repeat any size |
-| Made-up tokens from one address had half of the real ones refused | One limit on unknown tokens served everybody | Half of it is kept for addresses that show under five a second |
+| Made-up tokens from one address had half of the real ones refused | One limit on unknown tokens served everybody | Half of it is kept for addresses that show under five a second, over HTTP or natively |
 | An `EventSource` ended for good after an outage | Its new request got 503 | With no token, a dataset's watch gets such an error as the event `end`, with `retry`. Doing so for all watches kept Python's from ever reporting an outage |
 | An archive got 201, with other times than tar gives | Global pax headers were skipped | One that sets a path, a time or a size is refused |
 

@@ -10,8 +10,10 @@ use crate::wire::{Hello, Signal, Who, rules};
 use rustls::Connection;
 use selvedge_types::History;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, MAX_FRAME_BYTES};
+use selvedge_types::op_id::Patron;
 use selvedge_types::token::TokenId;
-use std::io;
+use std::hash::{BuildHasher, RandomState};
+use std::{io, sync::LazyLock};
 
 /// Why the other end is not admitted.
 enum Rejection {
@@ -116,7 +118,10 @@ impl Links {
         }
         self.failed.remove(&endpoint);
         if let Access::Named(token) = access {
-            self.arrivals.push(Arrival::Shown(token));
+            // Secret, so that nobody can choose to share another's number.
+            static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+            let client = Patron(HASHER.hash_one(self.links[key].source) as u32).address();
+            self.arrivals.push(Arrival::Shown(token, client));
         }
     }
 

@@ -132,9 +132,10 @@ impl EventLoop {
                     continue;
                 }
                 // Nobody waits for the outcome. If the token is bad, an event closes the link.
-                Arrival::Shown(token) => {
-                    Input::Submit { op: OpId(0), operation: Operation::Identify(token) }
-                }
+                Arrival::Shown(token, client) => Input::Submit {
+                    op: OpId::for_patron(client, 0),
+                    operation: Operation::Identify(token),
+                },
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     continue;
