@@ -46,6 +46,7 @@ pub const PLANTED: &[&str] = &[
     "member-trusts-restart",
     "member-keeps-old-addresses",
     "member-trusts-claims",
+    "empty-start-replaces-folder",
 ];
 
 /// Who a peer is, as its operator and its credentials say.

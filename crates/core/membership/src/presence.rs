@@ -205,6 +205,7 @@ impl Presence {
                     rules: RULES,
                     anchor,
                     has_address: foothold.has_address || cx.bug("member-trusts-claims"),
+                    is_empty: !view_log.lineage.has_data,
                     card: self.card.clone().map(Into::into),
                     versions: (self.identity.versions.iter())
                         .filter(|(_, version)| *version != selvedge_view::FIRST_VERSION)

@@ -98,6 +98,10 @@ pub enum MembershipMessage {
     Waiting(Founder),
     /// The receiver's views are no part of the sender's past, which may have several peers for good.
     Forked { has_grown: bool },
+    /// From a proposer that has an empty start to admit: which peers' folders may the receiver need?
+    AskWhomItAwaits,
+    /// The holders of the slots that this process can't answer for.
+    Awaits { process: Incarnation, peers: Vec<PeerId> },
     /// Between the peers of a take-over. It is read whatever the sender's history.
     TakeOver(TakeOverMessage),
     /// From a start whose view lists it under this DNS name: where does that lead?

@@ -18,7 +18,7 @@ use selvedge_types::{
     Bytes, Cx, Duration, Generation, Hash, Now, PeerId, Pins, RoleId, SlotId, SmolStr, Time,
     TrustLevel, ViewVersion,
 };
-use selvedge_view::View;
+use selvedge_view::{AWAITS_FOLDER, View};
 use serde::Serialize;
 
 /// A status lists at most this many of the slots that wait.
@@ -468,6 +468,7 @@ impl PeerState {
             failing: cause == Some(Cause::DiskFailing),
         };
         status.not_ready_because = (membership.wait_as_stray())
+            .or_else(|| membership.is_held_back().then(|| AWAITS_FOLDER.into()))
             .map(|why| format!("the peer is not admitted, because {why}"))
             .or_else(|| status.halted.as_ref().map(|_| selvedge_types::request::HALTED.into()))
             .or_else(|| why_not_ready(data_plane, &status));

@@ -5,6 +5,10 @@ use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{PeerId, SmolStr, ViewVersion, net::SocketAddr};
 use serde::Serialize;
 
+/// Why views leave an empty start out, and what to do.
+pub const AWAITS_FOLDER: &str = "it has started on an empty folder, and slots may wait for its own. \
+    Mount its volume, and start it again. Give `declare-lost` only if that folder is gone for good";
+
 /// One peer in one view. [`Member`] explains the fields that it shares.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
@@ -94,6 +98,7 @@ fn why_down(cause: Cause) -> &'static str {
         Cause::Unacknowledged => "its machine stopped acknowledging packets",
         Cause::Revoked => "its host was revoked",
         Cause::Stopped => "it stopped in order",
+        Cause::EmptyFolder => AWAITS_FOLDER,
     }
 }
 

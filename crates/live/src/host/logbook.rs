@@ -80,6 +80,7 @@ impl Logbook {
                 State::Down(Cause::SiteSilent) => "in a silent site",
                 State::Down(Cause::Unacknowledged) => "unreachable",
                 State::Down(Cause::Revoked) => "revoked",
+                State::Down(Cause::EmptyFolder) => "on an empty folder",
                 State::Down(_) => "silent",
                 State::Removed => "removed",
             };

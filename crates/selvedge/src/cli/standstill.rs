@@ -3,6 +3,7 @@
 use super::Session;
 use futures_util::future::join_all;
 use selvedge_types::operation::Topic;
+use selvedge_view::View;
 use serde_json::Value;
 use std::collections::BTreeSet;
 
@@ -28,4 +29,25 @@ pub(crate) async fn problems<'a>(
         waits.into_iter().chain(met).map(move |text| format!("{name}: {text}"))
     });
     BTreeSet::from_iter(lines).into_iter().collect()
+}
+
+/// What ends the wait for each peer that slots wait for, though it runs or was declared lost.
+pub(crate) fn awaited_folders<'a>(
+    view: &View,
+    statuses: impl Iterator<Item = &'a Value>,
+) -> Vec<String> {
+    let slots = statuses.filter_map(|status| status["waiting"].as_array()).flatten();
+    let names = slots.filter_map(|slot| slot["waits_for"].as_array()).flatten();
+    let advise = |name: &str| match view.member(view.find(name)?)? {
+        member if member.is_up() && member.has_unnamed_wipe() => Some(format!(
+            "{name} has started on an empty or older folder. If it is not on its own now, mount \
+             that volume first. If slots still wait, give `declare-lost {name}`"
+        )),
+        member if member.lost && !member.is_up() => Some(format!(
+            "slots wait for {name}, though it was declared lost. If another holder has restarted \
+             since, give `declare-lost {name}` again"
+        )),
+        _ => None,
+    };
+    BTreeSet::from_iter(names.filter_map(Value::as_str)).into_iter().filter_map(advise).collect()
 }

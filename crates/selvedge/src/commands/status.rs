@@ -126,6 +126,7 @@ async fn survey(session: &Session, all: bool) -> Report {
         answers.iter().flat_map(|(peer, status)| troubles(&view, *peer, status.as_ref())),
     );
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref());
+    problems.splice(..0, standstill::awaited_folders(&view, statuses.clone()));
     problems.splice(..0, standstill::problems(session, statuses).await);
     let mut rollout = None;
     if health.is_some() && count("majority") > 0 {

@@ -6,7 +6,7 @@ use crate::world::{Cut, FIRST_MISS, Files, Happening, Life, MILLISECOND, Nanos, 
 use selvedge_peer::Input;
 use selvedge_scenario::{Action, Amount, Director, Disk, Impairment, Place};
 use selvedge_types::operation::Operation;
-use selvedge_types::{Hash, OpId, Table, Time};
+use selvedge_types::{Hash, OpId, SmolStr, Table, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most chunks that are read through a peer when it wakes.
@@ -17,6 +17,8 @@ const READS: usize = 8;
 pub struct Aftermath {
     /// Each peer's disk at the last copy.
     copies: Table<NodeId, Files>,
+    /// The folders whose volumes have yet to be mounted.
+    unmounted: Table<NodeId, Files>,
     /// When the next copies are due, if they are made again and again.
     pub copy_at: Option<Nanos>,
     /// Peers to start once they have stopped.
@@ -186,7 +188,14 @@ impl Runner<'_> {
             self.aftermath.restarts.insert(id, disk);
             return;
         }
-        if disk != Disk::Kept {
+        if let Some(files) = self.aftermath.unmounted.remove(&id) {
+            self.world.with(id, |node, _, _| node.disk.files = files);
+        }
+        if disk == Disk::Empty && self.world.shared.settings.late_volumes {
+            let files = self.world.with(id, |node, _, _| std::mem::take(&mut node.disk.files));
+            self.aftermath.unmounted.insert(id, files);
+            self.director.iter_mut().for_each(|director| director.repaired(id as usize));
+        } else if disk != Disk::Kept {
             let copy = self.aftermath.copies.get(&id).filter(|_| disk == Disk::Old);
             let files = copy.cloned().unwrap_or_default();
             self.note_damage(id);
@@ -315,6 +324,15 @@ impl Runner<'_> {
     }
 
     fn corrupt(&mut self, id: NodeId, amount: Amount) {
+        if self.world.shared.settings.late_volumes {
+            self.director.iter_mut().for_each(|director| director.repaired(id as usize));
+            return self.world.with(id, |node, local, _| {
+                let is_views = |name: &SmolStr, _: &mut _| name.starts_with("views-");
+                let mut views = Files(node.disk.files.0.extract_if(.., is_views).collect());
+                views.rot(&mut local.rng, |_| 1);
+                node.disk.files.0.append(&mut views.0);
+            });
+        }
         self.note_damage(id);
         self.world.with(id, |node, local, _| {
             node.disk.rotten = true;

@@ -2,7 +2,7 @@
 //! it knows that the files are the same.
 
 use super::{LocalStore, Slot, Slots};
-use alloc::vec::Vec;
+use alloc::{collections::BTreeSet, vec::Vec};
 use selvedge_chunks::Chunks;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
 use selvedge_types::directive::Lacks;
@@ -165,6 +165,16 @@ impl LocalStore {
                 || self.replicas.is_bereft(slot)
                 || !self.chunks.is_filled(slot)
         }))
+    }
+
+    /// The holders of the slots that it holds and can't answer for, once it has taken them up. A restore
+    /// has vouched for its folders, and waits only to hear the others.
+    pub fn awaited(&self) -> Option<Vec<PeerId>> {
+        let me = self.me?;
+        let held = self.slots.iter().map(|it| it.1).filter(|it| it.config.holders.contains(&me));
+        let doubted = held.filter(|it| it.trust_level != TrustLevel::Trusted && !self.is_restored);
+        let peers = BTreeSet::from_iter(doubted.flat_map(|it| it.config.holders.iter().copied()));
+        Some(peers.into_iter().collect())
     }
 
     /// Where the files end now.

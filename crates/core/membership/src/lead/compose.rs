@@ -2,8 +2,9 @@
 
 use super::ProposerCx;
 use crate::requests::ChangeRequest;
-use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Cx, ViewVersion, operation::Order};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use selvedge_types::{Cx, PeerId, ViewVersion, operation::Order};
 use selvedge_view::{Cause, Change, Edit, Member, MemberRequest, RULES, View, skip_target};
 
 /// The most requests that one view takes, which keeps a change well within a frame.
@@ -67,13 +68,15 @@ fn takeover(pcx: &ProposerCx) -> Option<Edit> {
     (silent.count() >= enough).then_some(Edit::Preside { peer, incarnation: pcx.incarnation })
 }
 
-/// The change that meets as many requests as the view allows, with at most `room` joiners.
+/// The change that meets as many requests as the view allows, with at most `room` joiners, and
+/// without the starts that are `held` back.
 /// Orders with a deadline wait for a ballot that `is_announced`. It `is_cold` if no majority of listed
 /// processes is known to run.
 pub(super) fn compose(
     cx: &mut Cx,
     pcx: &mut ProposerCx,
     planned: &[Edit],
+    held: &BTreeSet<PeerId>,
     mut room: usize,
     is_announced: bool,
     is_cold: bool,
@@ -131,7 +134,13 @@ pub(super) fn compose(
             }
             _ => true,
         };
-        if is_ready && edits.len() < REQUESTS_PER_VIEW {
+        let peer = claim.filter(|_| dated.request.is_restart()).and_then(|it| view.find(it.0));
+        if let Some(peer) = peer.filter(|it| held.contains(it)) {
+            cx.mark("member-holds-empty-start-back");
+            let incarnation = view.member(peer).and_then(|it| it.incarnation).filter(|_| is_ready);
+            let down = |incarnation| Edit::Down { peer, incarnation, cause: Cause::EmptyFolder };
+            edits.extend(incarnation.map(down));
+        } else if is_ready && edits.len() < REQUESTS_PER_VIEW {
             edits.extend(pending.edit(view, &dated.request));
             edits.extend(dated.request.versions());
             edits.extend(dated.request.card());
@@ -160,7 +169,9 @@ pub(super) fn compose(
         return None;
     }
     edits.extend(takeover(pcx));
-    if view.rules() < RULES || is_cold && edits.iter().any(|it| matches!(it, Edit::Admit { .. })) {
+    let meets_start =
+        |it: &Edit| matches!(it, Edit::Admit { .. } | Edit::Down { cause: Cause::EmptyFolder, .. });
+    if view.rules() < RULES || is_cold && edits.iter().any(meets_start) {
         // A process's number is random, so no clone's proposer has it.
         let number = pcx.incarnation.0 ^ pcx.incarnation.0 >> 32 ^ view.version().0;
         edits.push(Edit::ColdStart(number as u32));

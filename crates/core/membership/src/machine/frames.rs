@@ -166,6 +166,8 @@ impl Membership {
             Message::HasMajority => self.on_fabric_found(cx, from),
             Message::AskForName(name) => self.on_ask_for_name(cx, from, &name),
             Message::NameLeads { name, found, by } => self.on_name_leads(cx, &name, &found, &by),
+            Message::AskWhomItAwaits => self.on_ask_whom_it_awaits(from),
+            Message::Awaits { process, peers } => self.on_awaits(cx.now, process, peers),
             Message::Outlived => {}
             Message::TakeOver(message) => self.on_take_over(cx, from, sender, message),
             Message::Forked { has_grown } => self.on_told_of_fork(cx, from, sender, has_grown),

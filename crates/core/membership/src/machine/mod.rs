@@ -1,6 +1,7 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
+mod awaiting;
 mod forgetting;
 mod founding;
 mod frames;
@@ -20,7 +21,7 @@ mod waking;
 mod work;
 
 use crate::addresses::Addresses;
-use crate::lead::Lead;
+use crate::lead::{Doubts, Lead};
 use crate::paxos::PeerSet;
 use crate::paxos::Votes;
 use crate::presence::Presence;
@@ -32,6 +33,7 @@ use crate::view_log::{Bookmark, ViewLog};
 use crate::voter::{PaxosCall, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
+use awaiting::Awaiting;
 use forgetting::Forgetting;
 pub use founding::AWAITS_VIEW;
 use founding::Greeters;
@@ -79,6 +81,8 @@ pub struct Membership {
     pending: PendingRequests,
     proposer_client: ProposerClient,
     duplicate_checks: DuplicateChecks,
+    doubts: Doubts,
+    awaiting: Awaiting,
     checked_at: Time,
     lead: Lead,
     /// Kept while the view names this process as its proposer.
@@ -152,6 +156,8 @@ impl Membership {
             pending: PendingRequests::new(cx.probe.scale),
             proposer_client: ProposerClient::new(cx.rng.below(1 << 31) as usize),
             duplicate_checks: DuplicateChecks::default(),
+            doubts: Doubts::default(),
+            awaiting: Awaiting::default(),
             checked_at: Time(0),
             lead: Lead::default(),
             planner: None,
@@ -455,6 +461,7 @@ impl Membership {
         while self.work_at <= cx.now && !self.is_halted {
             self.work(cx);
         }
+        self.say_whom_it_awaits(cx);
         self.view_log.flush(cx);
         self.waking.on_sleep(self.deadline().max(cx.now));
     }

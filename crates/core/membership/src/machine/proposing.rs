@@ -63,6 +63,7 @@ impl Membership {
             pending: &mut self.pending,
             proposer_client: &self.proposer_client,
             duplicate_checks: &mut self.duplicate_checks,
+            doubts: &mut self.doubts,
             proven: &self.proven,
             addresses: &self.addresses,
         };

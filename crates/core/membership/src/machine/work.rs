@@ -7,7 +7,7 @@ use crate::requests::{AddressBook, ChangeRequest, DatedRequest, Origin, may_come
 use crate::{Identity, Notice};
 use alloc::format;
 use selvedge_types::{Cx, Duration, Time};
-use selvedge_view::{Edit, View};
+use selvedge_view::{AWAITS_FOLDER, Edit, View};
 
 /// How often a process that has a view, and is not admitted, says why.
 pub(super) const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
@@ -187,6 +187,7 @@ impl Membership {
             self.presence.needs(cx, view, &self.view_log).and_then(|request| request.edit(view));
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
+            _ if self.is_held_back() => AWAITS_FOLDER,
             _ if self.doubts_address(view) => "another member may be at its address",
             _ if self.presence.unconfirmed_name(view).is_some() => {
                 "too few members have found that its DNS name leads to it"

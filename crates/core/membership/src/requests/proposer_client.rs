@@ -354,6 +354,7 @@ mod tests {
             card: None,
             anchor: None,
             has_address: true,
+            is_empty: false,
         }
     }
 

@@ -1,11 +1,11 @@
 //! Folders whose journal of views is damaged, or lags behind their boot record.
 
 use super::fabric::{CLIENT, Fabric, PEERS, nodes};
-use super::restores::{CHUNK, FOUNDERS, run};
+use super::restores::{CHUNK, FOUNDERS, run, settled};
 use super::strays::{assert_whole, backed_up, restore_as};
 use selvedge_peer::Input;
 use selvedge_store::testing::Disk;
-use selvedge_types::operation::{Done, Operation};
+use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::{Hash, PeerId, TrustLevel};
 
 const JOINER: usize = PEERS - 1;
@@ -145,4 +145,56 @@ fn two_peers_of_three_go_on_after_a_kill_that_comes_before_their_view_is_on_disk
         assert!(is_listed(&fabric, 0) && is_listed(&fabric, 1));
         assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&CHUNK))), Ok(Done::Chunk(CHUNK)));
     }
+}
+
+/// Earlier releases named only the history, and not even that of a founding which drew no id.
+#[test]
+fn a_released_folder_keeps_its_history_and_joins_it_whatever_is_left_of_its_views() {
+    for is_restored in [false, true] {
+        let (mut fabric, backup) = backed_up();
+        if is_restored {
+            cut_power(&mut fabric);
+            restore_as(&mut fabric, &backup, Some(1), FOUNDERS);
+            fabric.wait(30);
+        }
+        let history = fabric.peers[0].as_ref().unwrap().history();
+        let mut released = fabric.disks[0].clone();
+        released.remove_all("views.");
+        if is_restored {
+            released.insert(&format!("HISTORY-{}", history.to_text()), &[]);
+        }
+        for disk in [released.clone()].into_iter().chain(with_damaged_views(&released, 1500)) {
+            fabric.disks[0] = disk;
+            fabric.start(0);
+            fabric.wait(20);
+            assert_whole(&mut fabric);
+            let marks = fabric.disks[0].files().map(|it| it.0.to_lowercase());
+            let marks = Vec::from_iter(marks.filter(|it| it.contains("history")));
+            assert!(matches!(&marks[..], [it] if it.contains(&history.to_text())), "{marks:?}");
+        }
+        assert_eq!(fabric.fatal, [""; 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old copy stays out")]
+fn known_issue_an_old_copy_passes_for_a_fork_once_its_last_segment_has_been_freed() {
+    let (mut fabric, _) = settled();
+    let pin = Order::CreatePin { name: "old".into(), fence: None };
+    run(&mut fabric, Operation::Order(pin)).unwrap();
+    let pin = fabric.peers[0].as_ref().unwrap().view().unwrap().pins().next().unwrap().0;
+    for fill in 0..16 {
+        let bytes = vec![fill; 1 << 20].into();
+        run(&mut fabric, Operation::PutPinned { bytes, pin, fence: None }).unwrap();
+    }
+    let copy = fabric.disks[0].clone();
+    run(&mut fabric, Operation::Order(Order::DropPin { pin, fence: None })).unwrap();
+    fabric.wait(90);
+    cut_power(&mut fabric);
+    FOUNDERS.for_each(|node| fabric.start(node));
+    fabric.wait(20);
+    fabric.disks[0] = copy;
+    fabric.start(0);
+    fabric.wait(20);
+    assert!(is_listed(&fabric, 0), "the old copy stays out");
 }

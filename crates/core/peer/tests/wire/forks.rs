@@ -331,7 +331,7 @@ fn true_folders_join_after_a_power_cut_and_a_start_on_empty_ones() {
         (0..late).for_each(|node| fabric.disks[node] = Disk::new(0));
         cut_power(&mut fabric);
         for (node, original) in originals.into_iter().enumerate().take(late) {
-            assert!(fabric.peers[node].as_ref().unwrap().is_listed(), "the empty one is out");
+            assert!(!fabric.peers[node].as_ref().unwrap().is_listed(), "the empty one is in");
             fabric.disks[node] = original;
         }
         (0..late).chain([CLIENT]).for_each(|node| fabric.start(node));
@@ -339,12 +339,6 @@ fn true_folders_join_after_a_power_cut_and_a_start_on_empty_ones() {
         for peer in fabric.peers[FOUNDERS].iter().flatten() {
             assert_eq!(peer.status(fabric.now()).other_histories, [""; 0], "{late}");
         }
-        // They can't show that they are the newest, so health asks for this.
-        for node in 0..late {
-            let order = Order::DeclareLost(format!("p{node}").into());
-            run(&mut fabric, Operation::Order(order)).unwrap();
-        }
-        fabric.wait(40);
         assert_eq!(
             Vec::from_iter(LISTS.map(|it| append(&mut fabric, it))),
             [Some(1); 12],

@@ -17,6 +17,7 @@ mod incidents;
 mod inspection;
 mod late_answers;
 mod late_orders;
+mod late_volumes;
 mod leftovers;
 mod limits;
 mod lost_chunks;

@@ -179,7 +179,7 @@ pub fn may_be_passed_over(view: &View, config: &SlotConfig, peer: PeerId) -> boo
 pub fn is_enough(
     cx: &mut Cx,
     view: &View,
-    Slot { config, held_since, .. }: &Slot,
+    (slot, Slot { config, held_since, .. }): (SlotId, &Slot),
     copies: &[(PeerId, CopyState)],
     heard_all: bool,
 ) -> bool {
@@ -235,7 +235,14 @@ pub fn is_enough(
         answer(peer).is_none_or(|trust_level| trust_level >= least)
             || view.member(peer).is_none_or(|member| member.admitted <= config.floor)
     };
-    let is_known = config.holders.iter().all(known) || cx.bug("order-covers-later-wipe");
+    // Nor does it cover a folder that it has not named, whose volume may only be late.
+    let is_hidden = |&peer: &PeerId| {
+        answer(peer) == Some(TrustLevel::Blank)
+            && view.may_hide_folder(slot, peer)
+            && !cx.bug("order-covers-unnamed-folder")
+    };
+    let is_known = config.holders.iter().all(known) && !config.holders.iter().any(is_hidden)
+        || cx.bug("order-covers-later-wipe");
     let covered = exhausted && config.floor > ViewVersion(0);
     // It also stands for as long as the peer that it named stays down, once all others have spoken.
     let or_lost = |peer| answer(peer).or(lost(peer).then_some(TrustLevel::Trusted));

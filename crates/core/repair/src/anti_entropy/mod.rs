@@ -480,7 +480,9 @@ impl AntiEntropy {
         // A fellow that has caught up vouches only for earlier epochs.
         let has_enough = !held.is_caught_up()
             && (heard_rest || held.lost_names_in < held.config.epoch)
-            && (is_enough(cx, &store.view, held, &copies, heard_rest) || is_vouched || hasty);
+            && (is_enough(cx, &store.view, (slot, held), &copies, heard_rest)
+                || is_vouched
+                || hasty);
         let has_merged =
             (heard_rest || gathers) && !held.config.missing.is_empty() && !held.has_gathered();
         let is_filled = store.chunks.is_filled(slot);

@@ -29,6 +29,16 @@ impl View {
         self.row(slot).is_some_and(|row| crate::planner::kept_data(self, row, peer))
     }
 
+    /// Whether a blank copy of `slot` on `peer` may stand for a folder that no order has given up. A
+    /// refill's stand-in had nothing of the slot to lose before then.
+    pub fn may_hide_folder(&self, slot: SlotId, peer: PeerId) -> bool {
+        self.row(slot).zip(self.member(peer)).is_some_and(|(row, member)| {
+            let is_stand_in = row.holders().first() != Some(&peer)
+                && row.rare().is_some_and(|rare| rare.refilled > member.wiped);
+            member.has_unnamed_wipe() && !is_stand_in
+        })
+    }
+
     /// The losses that this very view has declared. A view that came from a snapshot shows none.
     pub fn losses(&self) -> &[Loss] {
         self.delta.as_ref().map_or(&[], |delta| &delta.losses)

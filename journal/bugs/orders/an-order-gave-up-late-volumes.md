@@ -1,0 +1,32 @@
+# An order gave up late volumes
+
+A review of the design and two independent tests found this on real processes. After a power cut, some containers start before their volumes are mounted.
+
+| How it showed | The cause |
+|---|---|
+| Of seven peers, two were late and a third was declared lost. Ten of 200 roles lost an acknowledged call, though no order had named a disk that had it | An order covered every blank copy in its slots |
+| One late volume was then mounted. Half of the slots waited for good, for a peer that was back | The empty start had been admitted, so the true folder lacked the listed start and counted as blank |
+| `status` showed all peers as up, and offered `declare-lost` | Nothing recorded that a folder was empty |
+
+**The fix** has two rules.
+
+- An order covers a holder that was admitted as blank only if an order has named that holder since.
+- Views leave an empty start out while a fellow holder may need the listed folder, and list its peer as down for that cause. The true folder then returns as after any reboot.
+
+**The cost.** A true wipe beside a dead peer takes two orders, not one. An empty start beside a holder that has restarted waits one round trip for its word. One that is left out casts only blank votes, and its slots move after the grace time. Earlier releases refuse a view that lists the new cause.
+
+**What was tried.**
+
+| Option | Why not |
+|---|---|
+| Hold back whoever ran until the last cold start, by the view alone | A process that outlives a cold start leaves no trace in views. Its disk, replaced a month later, would wait for an order |
+| Go by the health reports | They don't tell a holder in doubt from one that fetches bodies, and vouch for nobody once they leave a finding out. So the proposer asks the fellow holders |
+| Hold back both of two blank starts | Two wiped voters then waited for each other, and the membership's random faults never converged. The first goes in, and the second waits for its word |
+| Hold back beside any blank holder that waits | Three wipes in turn beside a dead peer cost a fabric of five its majority |
+| Hold back old copies too | They may have chunks that nobody else has. The first rule protects their true folders, at the price of one harmless order |
+
+A first view that only marked the empty peer down was not a cold start, which let a clone's original in. It now is one.
+
+**What is left.** An operator who names a peer whose volume is only late still gives its data up. A holder that was down at an order, and returns from a reboot, needs the order again, since it may have an old disk. `status` says both.
+
+**Tests.** `wire/late_volumes.rs`, with each rule switched off by a planted bug. Sweeps draw late volumes and damaged views after a power cut, and catch `empty-start-replaces-folder`.
