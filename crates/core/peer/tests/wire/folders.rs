@@ -198,3 +198,15 @@ fn known_issue_an_old_copy_passes_for_a_fork_once_its_last_segment_has_been_free
     fabric.wait(20);
     assert!(is_listed(&fabric, 0), "the old copy stays out");
 }
+
+/// The missed host rightly stays out, but nothing lets the restored holders do without it.
+#[test]
+#[should_panic(expected = "slots wait for the missed host")]
+fn known_issue_a_restore_waits_until_a_missed_host_starts_on_an_empty_folder() {
+    let (mut fabric, backup) = backed_up();
+    cut_power(&mut fabric);
+    restore_as(&mut fabric, &backup, Some(1), 0..3);
+    fabric.wait(60);
+    let waiting = |node: usize| fabric.peers[node].as_ref().unwrap().status(fabric.now()).waiting;
+    assert!((0..3).all(|node| waiting(node).is_empty()), "slots wait for the missed host");
+}
