@@ -23,7 +23,10 @@ impl Runner<'_> {
             && outlook.leaving.is_empty()
             && outlook.connected.len() == view.roster_len()
             && self.world.shared.net.cuts.is_empty();
-        if !self.world.shared.settings.take_over || !is_calm {
+        // An order leaves out the peers that it can't dial, and those then need empty folders.
+        let (net, all) = (&self.world.shared.net, &outlook.connected);
+        let is_hidden = |&node: &NodeId| all.iter().any(|&other| net.nat(node, other).is_some());
+        if !self.world.shared.settings.take_over || !is_calm || all.iter().any(is_hidden) {
             return Ok(());
         }
         self.begin("take-over");
