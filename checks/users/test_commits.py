@@ -82,3 +82,18 @@ def test_commits_at_once_all_stand_or_are_told_of_a_conflict(fabric: Fabric) -> 
     assert (len(found), int(found["count"])) == (19, 18)
     with pytest.raises(RequestError, match="conflicts with another"):
         clients[0].datasets.commit("counts", delete=["count"], base=1)
+
+
+def test_no_slip_destroys_a_dataset_or_publishes_the_fabric(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+    client.datasets.publish("obs", {"a": b"data"})
+    with pytest.raises(RequestError, match="allow_shrink"):
+        client.datasets.publish("obs", {".not_mounted": b""}, keep=1)
+    with pytest.raises(RequestError, match="for_good"):
+        client.drop_pin(pin := client.pins()[0]["id"])
+    for folder in [fabric.folder, next(fabric.folder.rglob("OWNER")).parent]:
+        with pytest.raises(OSError, match="only your data"):
+            client.datasets.publish("all", folder)
+    assert contents(client, "obs@1") == {"a": b"data"}
+    assert client.datasets.publish("obs", {"b": b""}, keep=1, allow_shrink=True) == 2
+    client.drop_pin(pin, for_good=True)

@@ -6,10 +6,11 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 import urllib3
-from selvedge_client import Client, RefusedError, UnknownOutcomeError
+from selvedge_client import Client, RefusedError, RequestError, UnknownOutcomeError
 
 from .conftest import LIMIT_S, Fabric
 
@@ -140,3 +141,38 @@ def test_a_change_that_is_always_overtaken_ends_with_its_patience(fabric: Fabric
 
     with proxy(fabric, overtake) as address, pytest.raises(RefusedError, match="changed"):
         Client([address], fabric.token, patience=0.2).datasets.publish("obs", {"a": b"1"})
+
+
+@pytest.mark.parametrize("keep", [None, 1])
+def test_a_commit_that_goes_on_elsewhere_conflicts_from_its_first_try(
+    fabric: Fabric, keep: int | None
+) -> None:
+    other = Client.local(fabric.folder).datasets
+    other.publish("obs", {"index": b"old"})
+
+    def overtake(_: str, __: Send) -> bool:
+        time.sleep(0.5)
+        return bool(other.commit("obs", {"index": str(time.time()).encode()}, keep=keep))
+
+    with proxy(fabric, overtake) as address:
+        with pytest.raises(RequestError, match='"index" has changed'):
+            Client([address, fabric.url(0)], fabric.token).datasets.commit("obs", {"index": b"x"})
+        assert Client([address, fabric.url(0)], fabric.token).datasets.commit("obs", {"own": b"x"})
+
+
+def test_a_folder_is_read_again_if_another_run_has_published_it(
+    fabric: Fabric, tmp_path: Path
+) -> None:
+    other, file = Client.local(fabric.folder).datasets, tmp_path / "tree/a"
+    file.parent.mkdir()
+    file.write_bytes(b"wrong")
+
+    def correct(path: str, _: Send) -> bool:
+        if path.endswith("revision=0"):
+            file.write_bytes(b"right")
+            other.publish("obs", file.parent)
+        return False
+
+    with proxy(fabric, correct) as address:
+        assert Client([address], fabric.token).datasets.publish("obs", file.parent) == 1
+    assert b"".join(other.read("obs/a")) == b"right"

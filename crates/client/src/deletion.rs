@@ -20,7 +20,18 @@ impl Client {
     }
 
     /// Drops a pin for good, which frees the chunks that have no other. It takes an admin's token.
+    /// A role's pin is refused.
     pub async fn drop_pin(&self, pin: PinId) -> Result<(), Failure> {
+        let view = match self.view().filter(|it| it.knows_pin(pin)) {
+            Some(view) => view,
+            None => self.current_view().await?,
+        };
+        view.check_own_pin(pin).map_err(Failure::Invalid)?;
+        self.drop_pin_for_good(pin).await
+    }
+
+    /// The same for any pin. A role goes on listing what it has kept under one.
+    pub async fn drop_pin_for_good(&self, pin: PinId) -> Result<(), Failure> {
         self.execute(Operation::Order(Order::DropPin { pin, fence: None })).await.map(drop)
     }
 

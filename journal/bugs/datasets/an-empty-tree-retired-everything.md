@@ -13,7 +13,7 @@ With `--keep 3`, two runs that changed nothing retired Monday's data, which had 
 
 The wish belongs to the `Source`, not to `Options`: programs write that struct out in full, and a new field would have broken each of them for nothing.
 
-**Not chosen.** Refusing a tree that has shrunk by some share. No share is right, and real datasets do shrink. A mount point with a stray file in it therefore still makes a version.
+**Not chosen.** Refusing a tree that has shrunk by some share. No share is right, and real datasets do shrink. [That was wrong](keep-retired-for-an-unsound-successor.md).
 
 ## Unchanged
 

@@ -89,6 +89,11 @@ class Archive:
         with entered(None, given) as root:
             first, last, failure = Look(), Look(), None
             yield from first.take(root)
+            if first.own:
+                raise OSError(
+                    f"won't publish {_shown(os.path.join(given, first.own))}: it is a peer's own"
+                    " or has a fabric's credentials; publish a folder that has only your data"
+                )
             yield from first.let_the_clock_tick()
             try:
                 yield from self._folder(root, b"")

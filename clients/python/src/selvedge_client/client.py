@@ -202,9 +202,10 @@ class Client:
         """The live pins, oldest first."""
         return cast("list[Pin]", self._ask("GET", "/v1/pins", "view", "pins")["pins"])
 
-    def drop_pin(self, pin: int) -> None:
-        """Drops a pin for good, which frees the chunks that have no other."""
-        self._ask("DELETE", f"/v1/pins/{segment(str(pin))}", dropped=int(pin))
+    def drop_pin(self, pin: int, *, for_good: bool = False) -> None:
+        """Drops a pin, which frees the chunks that have no other. A role's takes `for_good`."""
+        query = "?for_good=true" if for_good else ""
+        self._ask("DELETE", f"/v1/pins/{segment(str(pin))}{query}", dropped=int(pin))
 
     def take_down(self, name: str) -> None:
         """Erases a chunk whatever its pins, and refuses it from then on."""

@@ -1,6 +1,7 @@
 """Datasets. The gateway cuts and reads their trees, so this knows only paths and bytes."""
 
 import json
+import math
 import os
 import tempfile
 import time
@@ -127,7 +128,17 @@ class Datasets:
         path = _changing(name, "/draft", **terms, allow_shrink=allow_shrink or None) + "".join(
             f"&delete={segment(it)}" for it in paths
         )
-        return self._commit(name, self._draft(path, {} if put is None else put))
+        began: float | None = None
+
+        def dated() -> str:
+            """Conflicts count from the first try, which may have had no answer."""
+            nonlocal began
+            if began is None or base is not None:
+                began = time.monotonic()
+                return path
+            return f"{path}&age_ms={math.ceil((time.monotonic() - began) * 1000)}"
+
+        return self._commit(name, self._draft(dated, {} if put is None else put))
 
     def _commit(self, name: str, draft: dict[str, Any]) -> int:
         answer = self._change(
@@ -143,7 +154,7 @@ class Datasets:
         )
         return int(answer["version"])
 
-    def _draft(self, path: str, tree: Tree) -> dict[str, Any]:
+    def _draft(self, path: str | Callable[[], str], tree: Tree) -> dict[str, Any]:
         """Stores the tree as it was at one moment."""
         archive, left = Archive(tree), READINGS
 

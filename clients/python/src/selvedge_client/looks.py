@@ -16,6 +16,13 @@ MAX_DEPTH = 256
 TICK_NS = 20 * 10**6
 COARSE_TICK_NS = 2020 * 10**6
 
+# How a peer's folder's label begins, and a fabric's credentials.
+LABEL = b"selvedge-1 "
+SECRETS = tuple(
+    b'format = 1\nkind = "a %b"' % it
+    for it in (b"fabric's authority", b"peer's credentials", b"client's credentials")
+)
+
 
 class Look:
     """It has no inode numbers, which some disks draw anew for what the kernel has forgotten."""
@@ -25,6 +32,8 @@ class Look:
         self._changed_ns = 0
         # The path of what was changed last.
         self.newest = b""
+        # That of a fabric's own file, which no tree may have.
+        self.own: bytes | None = None
 
     def agrees_with(self, other: "Look") -> bool:
         """Whether nothing has changed between the two."""
@@ -40,6 +49,8 @@ class Look:
             yield
             with suppress(OSError):
                 self._note(path + name, found := os.lstat(name, dir_fd=folder))
+                if stat.S_ISREG(found.st_mode) and not self.own and _is_own(folder, name):
+                    self.own = path + name
                 if stat.S_ISDIR(found.st_mode) and path.count(b"/") < MAX_DEPTH:
                     with entered(folder, name) as inner:
                         yield from self.take(inner, path + name + b"/")
@@ -56,6 +67,16 @@ class Look:
         self._mark.update(b"%b\0%d %d %d %d\0" % (path, *stamp(found)))
         if found.st_ctime_ns >= self._changed_ns:
             self._changed_ns, self.newest = found.st_ctime_ns, path
+
+
+def _is_own(folder: int, name: bytes) -> bool:
+    if name != b"OWNER" and not name.endswith(b".toml"):
+        return False
+    file = os.open(name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=folder)
+    try:
+        return os.read(file, 64).startswith(LABEL if name == b"OWNER" else SECRETS)
+    finally:
+        os.close(file)
 
 
 def stamp(found: os.stat_result) -> tuple[int, int, int, int]:

@@ -92,7 +92,7 @@ class Transport:
     def request(
         self,
         method: str,
-        path: str,
+        path: str | Callable[[], str],
         read: Callable[[urllib3.BaseHTTPResponse], T],
         body: bytes | Blocks = b"",
         *,
@@ -104,6 +104,7 @@ class Transport:
     ) -> T:
         """Gives what `read` makes of a success.
 
+        A `path` that is a function is asked at each try.
         An answer that `read` finds wrong sends it on, until every peer has given one.
         If it `is_stamped`, a try that is held up on its way is refused.
         A commit may take as long as a large body, and no refusal speaks for its earlier tries.
@@ -134,7 +135,9 @@ class Transport:
                     send = partial(send, headers=stamped, preload_content=not is_watch)
                     limits = Wait(self._timeout, size, partial(self._is_there, peer))
                     with limits.applied() if is_long else nullcontext():
-                        response = send(method, peer + path, body=_blocks(body))
+                        response = send(
+                            method, peer + (path() if callable(path) else path), body=_blocks(body)
+                        )
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return read(response)
                 error = _error_of(response)

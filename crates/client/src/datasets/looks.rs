@@ -3,6 +3,7 @@
 //! **What is read between two looks that agree is the tree of one moment.**
 
 use super::folder::{Folder, name_in};
+use super::own_files;
 use rustix::fs::{FileType, Stat};
 use selvedge_dataset::{Kind, Result, check_depth, join};
 use std::collections::HashMap;
@@ -24,6 +25,8 @@ pub struct Look {
     seen: HashMap<Vec<u8>, Seen>,
     /// The time and the path of the last change.
     newest: ((i64, u32), Vec<u8>),
+    /// The first of a fabric's own files, and why that matters.
+    pub objection: Option<(Vec<u8>, String)>,
 }
 
 struct Seen {
@@ -53,6 +56,9 @@ impl Look {
         let mut mark = blake3::Hasher::new();
         let Ok(stat) = folder.stat(name) else { return Ok(mark.finalize()) };
         self.stamp(&stat, &path, &mut mark);
+        if self.objection.is_none() {
+            self.objection = own_files::objection(folder, name).map(|why| (path.clone(), why));
+        }
         let is_folder = FileType::from_raw_mode(stat.st_mode).is_dir();
         if is_folder
             && check_depth(&path).is_ok()

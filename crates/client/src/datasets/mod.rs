@@ -9,6 +9,7 @@ mod large;
 mod leftovers;
 mod looks;
 mod notes;
+mod own_files;
 mod puts;
 mod scan;
 mod source;

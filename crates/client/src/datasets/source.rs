@@ -9,6 +9,8 @@ use rustix::fs::{Stat, stat};
 use rustix::io::Errno;
 use selvedge_dataset::{Built, Chunk, Error, Options, Result, SecondLook, Sink, Source, Version};
 use selvedge_dataset::{Entry, Kind, Node};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::mpsc;
@@ -67,6 +69,10 @@ impl OnDisk {
         let look = || Look::at(&self.root, &mut || check_heard(listener));
         let mut last = look()?;
         for _ in 0..READINGS {
+            if let Some((path, why)) = &last.objection {
+                let path = self.path.join(OsStr::from_bytes(path));
+                return Err(Error::Invalid(format!("won't publish {}: {why}", path.display())));
+            }
             last.let_the_clock_tick();
             let mut pass = Pass { listener, progress: &self.progress, done: 0, look: &mut last };
             let read = Scan::new(&self.path, &mut pass).folder(&self.root, b"");

@@ -14,7 +14,7 @@ const CATALOG: &str = "dataset-catalog";
 const CATALOGS: u8 = 16;
 
 /// The catalog's methods that check a named token's right to the dataset, or that concern none.
-const CATALOG_METHODS: [&str; 18] = [
+const CATALOG_METHODS: [&str; 23] = [
     "abandon",
     "basis",
     "begin",
@@ -22,7 +22,11 @@ const CATALOG_METHODS: [&str; 18] = [
     "free_now",
     "is_committing",
     "is_freeing",
+    "latest_before",
+    "line_up",
     "list",
+    "outcome",
+    "place",
     "receipt",
     "renew",
     "replace_pin",
@@ -30,6 +34,7 @@ const CATALOG_METHODS: [&str; 18] = [
     "retire",
     "revision",
     "set",
+    "settle",
     "tag",
     "tags",
     "versions",

@@ -6,16 +6,17 @@
 use crate::catalog::PAGE;
 use crate::distinct::Distinct;
 use crate::page::{self, Child};
-use crate::shortcut::{Hint, Question, Shortcut, Witnessed};
+use crate::payers::{Payer, Payers};
+use crate::scope::{Count, Fault, Finding, Scope, decode};
+use crate::shortcut::{Question, Shortcut};
 use crate::{Catalog, Dataset, Version};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::string::{String, ToString};
 use alloc::{format, vec::Vec};
-use selvedge_role::{Call, Stored, reject, stored};
+use selvedge_role::{Call, Stored, reject};
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::Refusal;
-use selvedge_types::token::TokenId;
 use selvedge_types::{Bytes, Fence, Hash, OpId, PeerId, PinId};
 
 /// The most requests at once, and how many of them may be about pages or bodies.
@@ -28,74 +29,11 @@ const RESTS: u32 = 6;
 /// How many pages it remembers, so that what versions share is gone through once.
 const REMEMBERED: usize = 1 << 19;
 
+/// The most holes of a new tree that it names, so that they fit an error.
+const HOLES: usize = 32;
+
 /// The most wrong counts that one audit reports, so that mending them fits a full role.
 pub(crate) const CORRECTIONS: usize = 128;
-
-/// What an audit is to do. It is stored as postcard, as is its result, so change no field of either.
-#[stored(closed, crate = selvedge_role)]
-#[derive(Clone, Debug)]
-pub(crate) struct Scope {
-    pub name: String,
-    /// It counts the kept versions after this number, and up to the next.
-    pub after: u64,
-    pub last: u64,
-    /// The pin to carry those to.
-    pub carry: Option<PinId>,
-    /// A tree to count after them, and the pin under which it must be whole, unless that is known.
-    pub new: Option<(Hash, Option<PinId>)>,
-    /// Has it take a witness, and pass over what it may of the new tree.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub hint: Option<Hint>,
-    /// Earlier versions that it counts too, in order.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub tagged: Vec<u64>,
-}
-
-impl Scope {
-    /// Only its last fields are left out when they are empty.
-    pub fn encode(&self) -> Bytes {
-        let Scope { name, after, last, carry, new, hint, tagged } = self;
-        let bytes = match tagged.is_empty() {
-            true => postcard::to_allocvec(self),
-            false => postcard::to_allocvec(&(name, after, last, carry, new, hint, tagged)),
-        };
-        bytes.expect("it has only encodable fields").into()
-    }
-}
-
-/// Reads a scope or a finding, whose last fields are left out if they are empty.
-pub(crate) fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, RoleError> {
-    postcard::from_bytes(&[bytes, &[0; 2]].concat()).map_err(reject)
-}
-
-/// What an audit that has come to its end has counted.
-#[stored(closed, crate = selvedge_role)]
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Count {
-    /// How many kept versions it found.
-    pub versions: u64,
-    /// The size of all the distinct chunks, and the part of that which only the new tree has.
-    pub used: u64,
-    pub added: u64,
-    /// The first versions that add something else than is recorded, with what they add.
-    pub corrections: Vec<(u64, u64)>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub witnessed: Option<Witnessed>,
-}
-
-/// Why an audit has ended early.
-#[stored(closed, crate = selvedge_role)]
-#[derive(Clone, Debug)]
-pub(crate) enum Fault {
-    /// The pin has been dropped.
-    Dropped(String),
-    /// The new tree is not whole, or is no tree.
-    Broken(String),
-    /// Some holders can't be heard just now.
-    Unheard(String),
-}
-
-pub(crate) type Finding = Result<Count, Fault>;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -129,8 +67,9 @@ struct Tree {
     pin: Option<PinId>,
     /// Its number and what it is recorded to add, unless it is the new one.
     kept: Option<(u64, u64)>,
-    /// The named token that pays for its pin.
-    payer: Option<TokenId>,
+    publisher: Payer,
+    /// Whether it is a [stem](crate::scope::Terms::stem) that is no longer kept.
+    is_retired: bool,
 }
 
 /// One pass over some trees of a dataset, from the oldest.
@@ -139,7 +78,12 @@ pub struct Audit {
     scope: Scope,
     fence: Fence,
     trees: VecDeque<Tree>,
+    /// Until the catalog has listed it.
+    stem: Option<Tree>,
     tree: Option<Tree>,
+    payers: Payers,
+    /// What the new tree lacks, and why.
+    holes: BTreeMap<Hash, String>,
     work: Work,
     shortcut: Shortcut,
     opened: BTreeSet<Hash>,
@@ -185,8 +129,17 @@ impl Audit {
         let scope: Scope = decode(effect)?;
         crate::check_name(&scope.name)?;
         let (trees, tree, work, opened, distinct, count, fault) = Default::default();
+        let terms = scope.terms.clone().unwrap_or_default();
+        let shortcut = match (terms.parent, scope.new) {
+            (Some(parent), Some((root, Some(_)))) => Shortcut::of_edit(parent, terms.puts, root),
+            _ => Shortcut::new(scope.hint, scope.new.map(|it| it.0), up),
+        };
+        let (pin, kept, publisher) = (scope.carry, Some((scope.last, 0)), terms.payer);
         let mut audit = Audit {
-            shortcut: Shortcut::new(scope.hint, scope.new.map(|it| it.0), up),
+            shortcut,
+            stem: terms.stem.map(|root| Tree { root, pin, kept, publisher, is_retired: true }),
+            payers: Payers::new(terms.shares),
+            holes: BTreeMap::new(),
             scope,
             fence,
             trees,
@@ -207,12 +160,25 @@ impl Audit {
         if audit.work.is_over() { Err(reject("there is nothing to audit")) } else { Ok(audit) }
     }
 
+    /// The result of an effect that only asks whether the fabric `is_full`, if this is one.
+    pub fn of_room(effect: &[u8], is_full: impl FnOnce() -> bool) -> Option<Bytes> {
+        effect.is_empty().then(|| Vec::from([is_full().into()]).into())
+    }
+
     /// Begins, or goes on after a rest. [`advance`](Audit::advance) then has something to submit.
     pub fn resume(&mut self) {
         core::mem::take(&mut self.work.failed).into_iter().for_each(|it| self.work.push(it));
-        if let Some((number, _)) = self.tree.and_then(|it| it.kept) {
+        // Beside a stream of edits the stem is soon retired, and the next one would fare no better.
+        let may_leave = !self.is_at_stem() || self.work.rests > 1;
+        if let Some((number, _)) = self.tree.and_then(|it| it.kept).filter(|_| may_leave) {
             self.work.push(Step::Recheck(number));
         }
+    }
+
+    fn is_at_stem(&self) -> bool {
+        let number = self.tree.and_then(|it| it.kept).map(|it| it.0);
+        number == Some(self.scope.last)
+            && self.scope.terms.as_ref().is_some_and(|it| it.stem.is_some())
     }
 
     /// Submits what it may, and says whether anything is under way. If not, and it has no
@@ -221,8 +187,7 @@ impl Audit {
         let (work, name) = (&mut self.work, &self.scope.name);
         // Only a role's writes may use the room that holders keep for freeing.
         let fence = || self.scope.carry.map(|_| self.fence.clone());
-        let payer = self.scope.carry.and(self.tree).and_then(|it| it.payer);
-        let paid = |write: Operation| match payer {
+        let mut paid = |it: Child, write: Operation| match self.payers.of(it.hash, it.leaf_bytes) {
             Some(token) => Operation::OnBehalf(Access::Named(token), write.into()),
             None => write,
         };
@@ -235,11 +200,11 @@ impl Audit {
                 Step::List(after) => question(Catalog::of(name).versions(name.clone(), after)),
                 Step::Recheck(it) => question(Catalog::of(name).resolve(name.clone(), Some(it))),
                 Step::Shortcut(question) => question.operation(),
-                Step::Chunk(Child { hash, .. }, stage) => match stage {
-                    Stage::Pin(pin) => paid(Operation::Keep { hash, pin, fence: fence() }),
+                Step::Chunk(it @ Child { hash, .. }, stage) => match stage {
+                    Stage::Pin(pin) => paid(it, Operation::Keep { hash, pin, fence: fence() }),
                     Stage::Open | Stage::Fetch(_) => Operation::GetHeld(hash),
                     Stage::Store(pin, bytes) => {
-                        paid(Operation::PutPinned { bytes, pin, fence: fence() })
+                        paid(it, Operation::PutPinned { bytes, pin, fence: fence() })
                     }
                 },
             });
@@ -271,6 +236,9 @@ impl Audit {
             Step::Recheck(_) => {
                 let found = Call::<Option<Dataset>>::decode_outcome(outcome);
                 if found.is_err_and(|error| crate::Error::from(error).is_not_kept()) {
+                    if self.is_at_stem() {
+                        self.fault = Some(Fault::Unheard(self.work.cause.clone()));
+                    }
                     // Later versions may share the pages that this leaves unfinished.
                     (self.work, self.opened) = Default::default();
                 }
@@ -308,11 +276,21 @@ impl Audit {
     /// The effect's result, once it has ended.
     pub fn result(&self) -> Option<Bytes> {
         let finding: Finding = match &self.fault {
+            _ if !self.holes.is_empty() && (self.fault.is_some() || self.work.is_over()) => {
+                Err(self.broken())
+            }
             Some(fault) => Err(fault.clone()),
             None if !self.work.is_over() => return None,
             None => Ok(Count { witnessed: self.shortcut.report(), ..self.count.clone() }),
         };
         Some(postcard::to_allocvec(&finding).expect("it has only encodable fields").into())
+    }
+
+    fn broken(&self) -> Fault {
+        let mut holes = self.holes.iter();
+        let first = holes.next().map(|(chunk, why)| format!("its chunk {chunk} {why:.500}"));
+        let others = holes.take(HOLES).map(|it| format!("; it also lacks {}", it.0));
+        Fault::Broken(first.into_iter().chain(others).collect())
     }
 
     fn can_go_on(&self) -> bool {
@@ -323,9 +301,15 @@ impl Audit {
         let Scope { after, last, tagged, .. } = &self.scope;
         let counts = |number| *after < number && number <= *last || tagged.contains(&number);
         for it in versions.iter().filter(|it| counts(it.number)) {
-            let (kept, payer) =
-                (Some((it.number, it.added)), it.publisher.and_then(|it| it.token()));
-            self.trees.push_back(Tree { root: it.root.hash, pin: self.scope.carry, kept, payer });
+            let (root, pin, kept) = (it.root.hash, self.scope.carry, Some((it.number, it.added)));
+            self.trees.push_back(Tree {
+                root,
+                pin,
+                kept,
+                publisher: it.payer(),
+                is_retired: false,
+            });
+            self.stem.take_if(|_| it.number == *last);
             self.count.versions += 1;
         }
         if let Some(last) = versions.get(PAGE - 1).filter(|it| it.number < self.scope.last) {
@@ -339,7 +323,7 @@ impl Audit {
             let questions = self.shortcut.next_questions();
             questions.into_iter().for_each(|it| self.work.push(Step::Shortcut(it)));
         }
-        while self.work.is_over() {
+        while self.work.is_over() && !self.tree.is_some_and(|it| it.is_retired) {
             let (count, ended) = (&mut self.count, self.tree.map(|it| it.kept));
             let mut added = (self.distinct.bytes() + self.hidden_bytes).saturating_sub(count.used);
             if let (true, Some((_, recorded))) =
@@ -358,9 +342,12 @@ impl Audit {
                 }
                 _ => {}
             }
-            let new = self.scope.new.map(|(root, pin)| Tree { root, pin, kept: None, payer: None });
-            let before = core::mem::replace(&mut self.tree, self.trees.pop_front().or(new));
+            let publisher = self.scope.terms.as_ref().and_then(|it| it.payer);
+            let new = |(root, pin)| Tree { root, pin, kept: None, publisher, is_retired: false };
+            let next = self.trees.pop_front().or_else(|| self.stem.take());
+            let before = core::mem::replace(&mut self.tree, next.or(self.scope.new.map(new)));
             let Some(tree) = self.tree else { return };
+            self.payers.begin(tree.kept.map_or(0, |it| it.0), tree.publisher);
             if before.is_some_and(|it| it.pin != tree.pin) {
                 self.opened.clear();
             }
@@ -394,6 +381,9 @@ impl Audit {
                 return self.on_hole(chunk, "has been taken down");
             }
             (_, Err(Failure::Gone(cause))) => return self.fault = Some(Fault::Dropped(cause)),
+            (_, Err(Failure::Forbidden(cause))) if self.scope.carry.is_none() => {
+                return self.fault = Some(Fault::Forbidden(cause));
+            }
             (_, Err(Failure::Refused { retry_after: Failure::OPERATOR_WAIT, cause }))
                 if self.scope.carry.is_none() =>
             {
@@ -417,14 +407,18 @@ impl Audit {
     }
 
     fn finish(&mut self, chunk: &Hash, bytes: u64) {
-        self.distinct.add(chunk, bytes);
+        let is_repeat = self.distinct.add(chunk, bytes);
+        self.payers.settle(chunk, if is_repeat { 0 } else { bytes });
         self.work.rests = 0;
     }
 
     /// A kept version does without the chunk, but a new one must be whole.
     fn on_hole(&mut self, chunk: Child, why: &str) {
         if self.tree.is_some_and(|it| it.kept.is_none()) {
-            self.fault.get_or_insert(Fault::Broken(format!("its chunk {} {why}", chunk.hash)));
+            self.holes.insert(chunk.hash, why.into());
+            if self.holes.len() >= HOLES {
+                self.fault = Some(self.broken());
+            }
         }
         match chunk.leaf_bytes {
             Some(bytes) => self.finish(&chunk.hash, bytes),

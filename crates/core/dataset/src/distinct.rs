@@ -18,9 +18,11 @@ pub(crate) struct Distinct {
 }
 
 impl Distinct {
-    pub fn add(&mut self, chunk: &Hash, bytes: u64) {
+    /// Says whether it is known to be a repeat.
+    pub fn add(&mut self, chunk: &Hash, bytes: u64) -> bool {
         let key = u64::from_be_bytes(*chunk.0.first_chunk().expect("a hash is longer"));
         let bytes = bytes.min(MAX_CHUNK_BYTES as u64) as u32;
+        let is_repeat = self.sizes.contains_key(&key);
         if key.leading_zeros() >= self.zeros {
             self.sum += u64::from(bytes);
             self.sum -= u64::from(self.sizes.insert(key, bytes).unwrap_or(0));
@@ -30,6 +32,7 @@ impl Distinct {
             let left_out = self.sizes.split_off(&(1 << (64 - self.zeros)));
             self.sum -= left_out.into_values().map(u64::from).sum::<u64>();
         }
+        is_repeat
     }
 
     pub fn bytes(&self) -> u64 {
@@ -41,7 +44,8 @@ impl Distinct {
 fn repeats_count_once_and_a_sample_is_close() {
     for (chunks, error) in [(MOST as u64, 0), (50_000, 250_000)] {
         let mut distinct = Distinct::default();
-        (0..2 * chunks).for_each(|it| distinct.add(&Hash::of(&(it % chunks).to_le_bytes()), 100));
+        (0..2 * chunks)
+            .for_each(|it| _ = distinct.add(&Hash::of(&(it % chunks).to_le_bytes()), 100));
         assert!(distinct.bytes().abs_diff(100 * chunks) <= error && distinct.sizes.len() <= MOST);
     }
 }

@@ -2,7 +2,9 @@
 
 use alloc::format;
 use alloc::string::{String, ToString};
+use alloc::vec::Vec;
 use selvedge_role::CallError;
+use selvedge_types::Hash;
 use selvedge_types::file::FileError;
 use selvedge_types::operation::{Failure, RoleError};
 use selvedge_types::request::Refusal;
@@ -81,6 +83,13 @@ impl Error {
             Error::Fabric(Failure::Refused { cause, .. }) => cause == Failure::NO_GOOD_COPY,
             other => matches!(other, Error::Broken(_)),
         }
+    }
+
+    /// The first few chunks that a refused tree lacks. See [`Datasets::paths_with`](crate::Datasets::paths_with).
+    pub fn holes(&self) -> Vec<Hash> {
+        let Error::Role(RoleError::Rejected(cause)) = self else { return Vec::new() };
+        let words = cause.strip_prefix(NOT_WHOLE).unwrap_or_default().split([' ', ';']);
+        words.filter_map(|it| it.parse().ok()).collect()
     }
 
     /// Whether a publication has failed for a passing cause, so that another may succeed.

@@ -8,15 +8,15 @@
 //! | `page` | The stored format of a tree |
 //! | `cut`, `build`, `tree` | Cutting files and folders into chunks |
 //! | `publish`, `survey`, `compare` | Storing what a version adds, counting it, and finding what has changed |
-//! | `edit`, `graft` | Making a version by changing some files of the latest |
+//! | `edit`, `graft`, `turns` | Making a version by changing some files of the latest |
 //! | `read`, `decoded` | Looking up, listing and reading |
 //! | `links` | The same with links followed, for HTTP and S3 |
 //! | `served` | What a gateway goes on serving while it is cut off |
 //! | `dates` | The dates that mirrors go by |
 //! | `keys` | All of a dataset's files as one sorted list, for S3 |
 //! | `catalog` | The role that has the versions, and frees what none needs |
-//! | `kept` | Finding what kept versions name, for a recovery |
-//! | `audit`, `shortcut`, `distinct` | Pinning and counting a tree, for that role |
+//! | `kept`, `holes` | Finding what kept versions name, and which files a chunk is of |
+//! | `audit`, `scope`, `shortcut`, `distinct`, `payers` | Pinning and counting a tree, for that role |
 #![no_std]
 
 extern crate alloc;
@@ -36,17 +36,21 @@ mod edit;
 mod error;
 mod files;
 mod graft;
+mod holes;
 mod kept;
 mod keys;
 mod links;
 mod page;
+mod payers;
 mod publish;
 mod read;
+mod scope;
 mod served;
 mod shortcut;
 mod store;
 mod survey;
 mod tree;
+mod turns;
 
 pub use address::{Address, Reference, check_name};
 pub use audit::Audit;

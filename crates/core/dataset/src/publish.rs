@@ -3,7 +3,7 @@
 //! It asks the holders about each chunk that it does not send, which has them read it, and so mends
 //! whatever the base has lost. The commit's audit takes its word for nothing.
 
-use crate::catalog::{Commit, Draft, LEASE, Receipt, TRY_AGAIN};
+use crate::catalog::{Commit, Draft, LEASE, Opening, Receipt, TRY_AGAIN};
 use crate::page::{Page, join};
 use crate::survey::Survey;
 use crate::{Catalog, Chunk, Datasets, Error, Kind, Node, Result, Settings, Store, Version};
@@ -150,6 +150,11 @@ fn no_root() -> Error {
     Error::Invalid("the tree ended before its root".into())
 }
 
+fn contested() -> Error {
+    Failure::Unknown("another try of this commit may make a version, or has; send it again".into())
+        .into()
+}
+
 /// Builds a tree, and stores none of it.
 pub(crate) async fn root_of(source: impl Source) -> Result<Node> {
     let mut built = pin!(source.build());
@@ -177,12 +182,12 @@ pub struct Options {
 }
 
 impl Options {
-    pub(crate) fn begin(&self, name: &str) -> Result<Call<Draft>> {
+    pub(crate) fn begin(&self, name: &str, opening: Option<Opening>) -> Result<Call<Draft>> {
         crate::check_name(name)?;
         if self.keep == Some(0) {
             return Err(Error::Invalid("keep at least 1 version".into()));
         }
-        Ok(Catalog::of(name).begin(name.into()))
+        Ok(Catalog::of(name).begin(name.into(), opening))
     }
 }
 
@@ -229,7 +234,8 @@ impl<S: Store> Datasets<S> {
     ) -> Result<Version> {
         let look = source.second_look();
         let looks_again = look.is_some();
-        let mut commit = Commit { key, looks_again, ..self.prepare(name, source, options).await? };
+        let mut commit =
+            Commit { looks_again, ..self.prepare_as(name, source, options, key).await? };
         let mut sent = self.send_commit(&commit).await;
         for left in (0..SECOND_LOOKS).rev() {
             let is_overtaken = sent.as_ref().is_err_and(Error::is_overtaken);
@@ -246,15 +252,26 @@ impl<S: Store> Datasets<S> {
     }
 
     /// The first half of [`publish`](Datasets::publish): stores the tree, and changes no dataset.
-    pub async fn prepare<T: Source>(
+    pub async fn prepare(
+        &self,
+        name: &str,
+        source: impl Source,
+        options: Options,
+    ) -> Result<Commit> {
+        self.prepare_as(name, source, options, None).await
+    }
+
+    async fn prepare_as<T: Source>(
         &self,
         name: &str,
         source: T,
         options: Options,
+        key: Option<String>,
     ) -> Result<Commit> {
-        let draft = self.0.call(options.begin(name)?).await?;
+        let opening = key.is_some().then(|| Opening { key: key.clone(), base: None });
+        let draft = self.0.call(options.begin(name, opening)?).await?;
         let seen = T::IS_DATED.then(|| draft.base.map_or(0, |it| it.number));
-        Ok(Commit { seen, ..self.fill(draft, source, options).await? })
+        Ok(Commit { seen, ..self.fill(draft, source, options, key).await? })
     }
 
     /// The second half. A repeat gives the same version.
@@ -270,7 +287,17 @@ impl<S: Store> Datasets<S> {
         match sent {
             // The draft keeps its audit for the next try.
             refused @ Err(Error::Fabric(Failure::Refused { .. })) => refused,
-            Err(error) => Err(self.give_up(&commit.draft, commit.added, error).await),
+            Err(error) => match self.give_up(&commit.draft, &commit.key, commit.added, error).await
+            {
+                error if error == contested() => {
+                    let made = self.0.call(Catalog::of(&commit.draft.name).outcome(commit.clone()));
+                    match made.await {
+                        Err(Error::Fabric(_)) => Err(error),
+                        made => made?.ok_or(error),
+                    }
+                }
+                error => Err(error),
+            },
             made => made,
         }
     }
@@ -280,6 +307,7 @@ impl<S: Store> Datasets<S> {
         mut draft: Draft,
         source: impl Source,
         options: Options,
+        key: Option<String>,
     ) -> Result<Commit> {
         let Options { keep, settings } = options;
         draft.quota = settings.quota.unwrap_or(draft.quota);
@@ -287,48 +315,67 @@ impl<S: Store> Datasets<S> {
             (0, source.allows_empty(), source.allows_shrink());
         match self.renewing(&draft, self.upload(&draft, source, &mut added)).await {
             Ok(commit) => {
-                Ok(Commit { added, keep, settings, allows_empty, allows_shrink, ..commit })
+                Ok(Commit { added, keep, settings, allows_empty, allows_shrink, key, ..commit })
             }
-            Err(error) => Err(self.give_up(&draft, added, error).await),
+            Err(error) => Err(self.give_up(&draft, &key, added, error).await),
         }
     }
 
-    /// Ends a draft that has met `error`, and gives what its publisher is to be told.
-    pub(crate) async fn give_up(&self, draft: &Draft, added: u64, error: Error) -> Error {
-        let (name, id, pin) = (&*draft.name, draft.id, draft.pin);
-        let catalog = Catalog::of(name);
-        let abandon = |unwanted| self.0.call(catalog.abandon(name.into(), id, unwanted));
+    /// Ends a draft that has met `error`, and gives what its publisher is to be told. No refusal is
+    /// final until the catalog has said that no other try has made a version, or may yet.
+    pub(crate) async fn give_up(
+        &self,
+        draft: &Draft,
+        key: &Option<String>,
+        added: u64,
+        error: Error,
+    ) -> Error {
+        let catalog = Catalog::of(&draft.name);
+        let settle = |unwanted| self.0.call(catalog.settle(draft.clone(), key.clone(), unwanted));
         let refused =
             |cause| Failure::Refused { cause, retry_after: Duration::from_secs(1) }.into();
-        match &error {
+        let is_over_quota = matches!(error, Error::Fabric(Failure::Forbidden(_))) && added > 0;
+        let settled = match &error {
             Error::Fabric(Failure::Gone(cause)) => {
-                let replaced =
-                    abandon(0).and_then(|()| self.0.call(catalog.replace_pin(pin))).await;
-                return replaced.err().unwrap_or_else(|| refused(format!("{cause}{TRY_AGAIN}")));
-            }
-            // What it has stored would keep its quota full.
-            Error::Fabric(Failure::Forbidden(_)) if added > 0 => {
-                drop(self.free_draft(draft, added).await)
+                let replaced = settle(0).and_then(|_| self.0.call(catalog.replace_pin(draft.pin)));
+                return replaced
+                    .await
+                    .err()
+                    .unwrap_or_else(|| refused(format!("{cause}{TRY_AGAIN}")));
             }
             // The lease ends by itself, and another call would only make the caller wait.
-            Error::Fabric(Failure::Unknown(_)) => {}
+            Error::Fabric(Failure::Unknown(_)) => return error,
             // Its sender may commit it again, from the newest revision.
-            _ if error.is_outdated() => {}
+            _ if error.is_outdated() => return error,
             Error::Role(RoleError::Rejected(cause)) if cause.ends_with(TRY_AGAIN) => {
-                drop(abandon(0).await);
+                drop(settle(0).await);
                 return refused(cause.clone());
             }
-            // What the catalog has refused is of no use to another try.
-            Error::Role(_) => drop(abandon(added).await),
-            _ => drop(abandon(0).await),
+            // What has been refused is of no use to another try.
+            _ => {
+                settle(if is_over_quota || matches!(error, Error::Role(_)) { added } else { 0 })
+                    .await
+            }
+        };
+        if is_over_quota && settled.is_ok() {
+            // What it has stored would keep its quota full.
+            drop(self.free_soon(&draft.name).await);
         }
-        error
+        match settled {
+            _ if matches!(error, Error::Fabric(Failure::Refused { .. })) => error,
+            Ok(false) => contested(),
+            Err(Error::Fabric(Failure::Refused { .. } | Failure::Unknown(_)))
+                if key.is_some() || error.is_conflict() =>
+            {
+                contested()
+            }
+            _ => error,
+        }
     }
 
-    /// Ends a draft, and waits a little for its chunks to be freed.
-    async fn free_draft(&self, Draft { name, id, .. }: &Draft, added: u64) -> Result {
+    /// Has a walk begin, and waits a little for its end.
+    async fn free_soon(&self, name: &str) -> Result {
         let catalog = Catalog::of(name);
-        self.0.call(catalog.abandon(name.clone(), *id, added)).await?;
         self.0.call(catalog.free_now()).await?;
         for _ in 0..FREEING_LOOKS {
             let is_freeing = self.0.call(catalog.is_freeing()).await?;

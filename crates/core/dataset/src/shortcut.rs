@@ -6,6 +6,9 @@
 //! audit asks about any chunk.
 //!
 //! **An audit passes over a chunk only if a whole tree names it, and the witness is still that tree's.**
+//!
+//! An edit needs no witness. It has no files to mend its parent with, so it takes over that one's pin
+//! and any hole, and only what it changes is asked about.
 
 use crate::page::{self, Child};
 use alloc::{collections::BTreeSet, vec::Vec};
@@ -92,6 +95,15 @@ impl Shortcut {
         let sides = [whole.map(|it| it.root), root]
             .map(|root| Side { unread: Vec::from_iter(root), ..Side::default() });
         Shortcut { unasked: up, witness: Some(Hash::default()), whole, sides, root }
+    }
+
+    /// Passes over what the `parent` names, and what the tree of `puts` does.
+    pub fn of_edit((number, parent): (u64, Hash), puts: Option<Hash>, root: Hash) -> Shortcut {
+        let (witness, unread) = (Hash::default(), Vec::from_iter([parent].into_iter().chain(puts)));
+        let old = Side { named: unread.iter().map(|&it| (it, false)).collect(), unread };
+        let sides = [old, Side { unread: [root].into(), ..Side::default() }];
+        let whole = Some(Whole { number, root: parent, witness });
+        Shortcut { unasked: Vec::new(), witness: Some(witness), whole, sides, root: Some(root) }
     }
 
     /// What to ask once all earlier questions have ended. With none, it is ready.

@@ -290,7 +290,7 @@ impl Mirror {
 /// Gives a draft, and the tree of its base.
 pub(crate) async fn open_draft(flow: Flow<'_, Mirror>) -> Result<(Draft, Option<Node>)> {
     let (name, catalog) = (String::from(flow.name()), Catalog::of(flow.name()));
-    let draft = flow.call(catalog.begin(name.clone())).await?;
+    let draft = flow.call(catalog.begin(name.clone(), None)).await?;
     let base = match draft.base {
         Some(base) => {
             flow.call(catalog.resolve(name, Some(base.number))).await?.map(|it| it.version.root)

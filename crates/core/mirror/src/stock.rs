@@ -468,7 +468,7 @@ pub(crate) async fn poll(flow: Flow<'_, Mirror>) -> Result {
     })?;
     let Some(needs_hold) = needs_hold else { return Ok(()) };
     let polled = async {
-        let begin = || flow.call(Catalog::of(flow.name()).begin(flow.name().into()));
+        let begin = || flow.call(Catalog::of(flow.name()).begin(flow.name().into(), None));
         let hold = if needs_hold { Some(begin().await?) } else { None };
         let errand = flow.step_with("plan", hold, |me, cx, hold| {
             if let Some(draft) = hold {

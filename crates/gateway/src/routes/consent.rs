@@ -28,6 +28,8 @@ pub struct OnBehalf {
     named: Option<u64>,
     /// The last that was the newest while its sender waited.
     newest: Arc<Mutex<Option<u64>>>,
+    /// Whether the change replaces the whole tree, so that any other since that revision outdates it.
+    pub is_whole: bool,
     /// Set for a request that may take longer than a sender's usual wait.
     pub upload: Option<Arc<Connection>>,
 }
@@ -61,6 +63,7 @@ pub async fn for_draft(
         has_given_up: Arc::default(),
         named: None,
         newest: Arc::default(),
+        is_whole: false,
         upload: None,
     }))
 }
@@ -107,7 +110,12 @@ impl Fabric for OnBehalf {
         let mut newest = lock(&self.newest);
         let given = self.upload.as_ref().map_or(self.given, |on| self.given.while_open(on));
         given.check()?;
-        match (self.named, newest.replace(revision)) {
+        // With a stamp, others' edits are no sign that its sender has gone on.
+        let is_strict = self.named.is_some() && (self.is_whole || !given.is_stamped());
+        let edited_since = basis.edited_since.filter(|_| !is_strict);
+        let has_only_edits =
+            |named: &u64| edited_since.is_some_and(|it| (it..=revision).contains(named));
+        match (self.named.filter(|it| !has_only_edits(it)), newest.replace(revision)) {
             // The catalog gets one try, since it may know the change for a repeat.
             (Some(named), Some(before)) if before != named => {
                 Err(RoleError::Rejected(OUTDATED.into()).into())
@@ -115,6 +123,7 @@ impl Fabric for OnBehalf {
             (named, _) => Ok(Basis {
                 revision: named.unwrap_or(revision),
                 age_ms: given.age().as_millis() as u64,
+                edited_since,
                 ..basis
             }),
         }

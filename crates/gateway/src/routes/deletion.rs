@@ -45,9 +45,22 @@ pub async fn create_pin(gateway: &Gateway, given: Given, name: &str) -> Answer {
     Ok(reply::json(&json!({ "id": id, "name": name })))
 }
 
-pub async fn drop_pin(gateway: &Gateway, given: Given, id: &str) -> Answer {
-    let pin = parse_pin(id)?;
-    gateway.peer.execute(given.stamped()?.order(Order::DropPin { pin, fence: None })).await?;
+pub async fn drop_pin(gateway: &Gateway, given: Given, head: &Parts, id: &str) -> Answer {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Query {
+        #[serde(default)]
+        for_good: bool,
+    }
+    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
+    let (Query { for_good }, pin) = (query.map_err(Error::invalid)?, parse_pin(id)?);
+    let given = given.stamped()?;
+    if !for_good {
+        let own = gateway.view().await?;
+        let view = if own.knows_pin(pin) { own } else { gateway.current_view().await? };
+        view.check_own_pin(pin).map_err(Error::invalid)?;
+    }
+    gateway.peer.execute(given.order(Order::DropPin { pin, fence: None })).await?;
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 

@@ -289,7 +289,7 @@ async fn route(
         }
         ["v1", "pins", id] if head.method == Method::DELETE => {
             is("order", "DELETE", ADMIN)?;
-            deletion::drop_pin(gateway, given, &decode(id)?).await
+            deletion::drop_pin(gateway, given, head, &decode(id)?).await
         }
         ["v1", "pins", name] => {
             is("order", "PUT, DELETE", WRITE)?;

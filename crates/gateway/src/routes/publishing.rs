@@ -46,10 +46,12 @@ struct Query {
     allow_shrink: bool,
     /// What the change is to rest on.
     revision: Option<u64>,
-    /// Whether the archive is laid over the latest version. Only that takes the next two.
+    /// Whether the archive is laid over the latest version. Only that takes the rest.
     #[serde(default)]
     merge: bool,
     base: Option<u64>,
+    /// How long ago an earlier try began, from when conflicts count if there is no `base`.
+    age_ms: Option<u64>,
     #[serde(skip)]
     delete: Vec<Vec<u8>>,
 }
@@ -61,8 +63,8 @@ impl Query {
         let (delete, rest): (Vec<_>, Vec<_>) = pairs.partition(|it| it.starts_with(DELETE));
         let path = |it: &&str| percent_decode_str(&it[DELETE.len()..].replace('+', " ")).collect();
         let query: Query = serde_urlencoded::from_str(&rest.join("&")).map_err(Error::invalid)?;
-        if !query.merge && (query.base.is_some() || !delete.is_empty()) {
-            return Err(Error::invalid("delete and base need merge=true"));
+        if !query.merge && (query.base.or(query.age_ms).is_some() || !delete.is_empty()) {
+            return Err(Error::invalid("delete, base and age_ms need merge=true"));
         }
         Ok(Query { delete: delete.iter().map(path).collect(), ..query })
     }
@@ -122,8 +124,14 @@ impl Terms<'_> {
     ) -> selvedge_dataset::Result<Reply> {
         let Terms { name, is_draft, key, options, query } = self;
         let tree = tree.allow_empty(query.allow_empty).allow_shrink(query.allow_shrink);
-        let edit =
-            |key| Edit { delete: query.delete.clone(), base: query.base, key, ..Edit::default() };
+        let age = Duration::from_millis(query.age_ms.unwrap_or(0));
+        let edit = |key| Edit {
+            delete: query.delete.clone(),
+            base: query.base,
+            age,
+            key,
+            ..Edit::default()
+        };
         let version = match (query.merge, key) {
             (true, _) if is_draft => {
                 let (commit, change) =
@@ -161,7 +169,7 @@ pub async fn publish(
         (true, None) => consent::for_draft(gateway, &granted, given).await?,
         (true, Some(_)) => Err(Error::invalid("a draft takes no revision; give it to its commit"))?,
     };
-    datasets.0.upload = Some(body.connection().clone());
+    (datasets.0.upload, datasets.0.is_whole) = (Some(body.connection().clone()), !query.merge);
     let terms = Terms { name, is_draft, key, options, query: &query };
     let length = head.headers.get(CONTENT_LENGTH);
     let is_bare =
@@ -229,10 +237,11 @@ pub async fn commit(
     if query != (Query { revision, ..Query::default() }) {
         return Err(Error::invalid("a commit takes only a revision; give the rest to its draft"));
     }
-    let datasets = consent::of(gateway, &granted, given, revision).await?;
+    let mut datasets = consent::of(gateway, &granted, given, revision).await?;
     let prepared = serde_json::from_slice(&body.read("a commit", COMMIT_BYTES).await?);
     let prepared = prepared.ok().filter(|it: &Prepared| it.commit.draft.name == name);
     let no_draft = || Error::invalid(format!("the body is not the answer to a draft of {name}"));
+    datasets.0.is_whole = prepared.as_ref().is_some_and(|it| it.commit.edited.is_none());
     let made = match prepared.ok_or_else(no_draft)? {
         Prepared { commit, change: Some(change), .. } => {
             datasets.commit_edit(commit, &change).await

@@ -40,7 +40,7 @@ fn why_missing(view: &View, slot: SlotId, peer: PeerId) -> String {
         }
         None => format!("it waits for {name} to return, or `declare-lost`"),
         Some(Condition::Full) => {
-            format!("{name} came back full; if that lasts, drop a pin or raise `--size`")
+            format!("{name} came back full; if that lasts, make room or raise `--size`")
         }
         Some(Condition::Failing) => {
             format!("it waits for the failing disk of {name} to be read, or `declare-lost`")

@@ -293,8 +293,8 @@ fn at(
     })
 }
 
-/// A path in a dataset may have `=` in it, as partitions' names do, and so may one on disk. So the
-/// first `=` counts after which there is something to read.
+/// A path in a dataset may have `=` in it, as partitions' names do, and so may one on disk. Among
+/// several, the first counts after which a path begins with `/`, `./` or `../`.
 fn puts(given: &[OsString]) -> Result<Puts> {
     let mut puts = Puts::default();
     for put in given {
@@ -303,9 +303,12 @@ fn puts(given: &[OsString]) -> Result<Puts> {
         let ways = Vec::from_iter(
             signs.map(|at| (&bytes[..at], Path::new(OsStr::from_bytes(&bytes[at + 1..])))),
         );
-        let way = ways.iter().find(|it| it.1.exists()).or(ways.last());
-        let (path, from) =
-            way.with_context(|| format!("--put takes PATH=FROM, and {put:?} has no ="))?;
+        let is_clear = |from: &Path| ["/", ".", ".."].iter().any(|it| from.starts_with(it));
+        let way = ways.iter().find(|it| ways.len() == 1 || is_clear(it.1));
+        let (path, from) = way.with_context(|| match ways.is_empty() {
+            true => format!("--put takes PATH=FROM, and {put:?} has no ="),
+            false => format!("{put:?} has several =, so begin its FROM with ./ or /"),
+        })?;
         puts.add(path, from)?;
     }
     Ok(puts)

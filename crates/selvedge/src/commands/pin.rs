@@ -32,6 +32,11 @@ enum Action {
     Drop {
         /// Its name or its id; a role's pin goes by its id
         pin: String,
+        /// Drop it even if it is a role's, which destroys what that role keeps, such as datasets
+        // Frees what a deleted role has left. Off, since a catalog's pin has all its datasets. Turn it on
+        // once nothing needs the role's chunks. See journal/bugs/datasets/advice-destroyed-datasets.md.
+        #[arg(long)]
+        for_good: bool,
         #[command(flatten)]
         fabric: Fabric,
     },
@@ -53,9 +58,12 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             let report = json!({ "view": view.version(), "pins": pins });
             session.output.print(&report, || output::table(&["ID", "NAME", "ROLE"], rows))
         }),
-        Action::Drop { pin, fabric } => fabric.run(async |session| {
+        Action::Drop { pin, for_good, fabric } => fabric.run(async |session| {
             let id = resolve(session, &pin).await?;
-            session.client.drop_pin(id).await?;
+            match for_good {
+                true => session.client.drop_pin_for_good(id).await?,
+                false => session.client.drop_pin(id).await?,
+            }
             session.output.print(&json!({ "dropped": id }), || format!("pin {id}: dropped"))
         }),
     }

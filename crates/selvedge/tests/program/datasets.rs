@@ -108,3 +108,24 @@ fn two_publishers_both_get_a_version_and_a_refused_one_gets_none() {
     let kept = kept["versions"].as_array().unwrap().iter().map(|it| it["version"].as_u64());
     assert_eq!(Vec::from_iter(kept), [Some(2), Some(3)]);
 }
+
+#[test]
+fn no_slip_of_an_operator_destroys_a_dataset_or_publishes_the_fabric() {
+    let fabric = with_a_dataset();
+    let pin = fabric.json(&["pin", "list"])["pins"][0].take();
+    let (id, catalog) = (pin["id"].to_string(), pin["role"].as_str().unwrap());
+    assert_refused(&mut fabric.command(&["pin", "drop", &id]), "dataset free");
+    for role in [catalog, "token-directory/0", "dataset-mirror/obs"] {
+        assert_refused(&mut fabric.command(&["delete-role", role]), role);
+    }
+    fs::create_dir(fabric.path("bare")).unwrap();
+    fs::write(fabric.path("bare/.not_mounted"), "").unwrap();
+    let publish = |folder| fabric.command(&["dataset", "publish", "obs", folder, "--keep=1"]);
+    assert_refused(&mut publish("bare"), "--allow-shrink");
+    assert_refused(&mut publish("."), "only your data");
+    assert_refused(&mut fabric.command(&["dataset", "commit", "obs", "--put=a=1=no/a=bare"]), "./");
+    fabric.json(&["token", "create", "t", "--read=obs", "--out=tree/deep/t.toml"]);
+    assert_refused(&mut publish("tree"), "t.toml: it has a fabric's credentials");
+    fabric.json(&["dataset", "fetch", "obs@1", "copy"]);
+    fabric.json(&["pin", "drop", &id, "--for-good"]);
+}

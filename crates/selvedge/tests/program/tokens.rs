@@ -169,7 +169,7 @@ async fn a_quota_counts_what_is_kept_whatever_its_publisher_says() {
     let (client, catalog) = (connect(&fabric).await, Catalog::of("weather-eu"));
     let mut root = client.datasets().resolve("weather-eu", None).await.unwrap().version.root;
     root.totals.stored = 0;
-    let draft = client.invoke(catalog.begin("weather-eu".into())).await.unwrap();
+    let draft = client.invoke(catalog.begin("weather-eu".into(), None)).await.unwrap();
     let mut commit = Commit { keep: Some(1), ..Commit::of(draft, root) };
     client.invoke(catalog.commit(commit.clone())).await.unwrap();
     commit.draft.name = "other".into();

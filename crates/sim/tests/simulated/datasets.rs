@@ -190,7 +190,7 @@ impl Workload for Unpinned {
     }
 
     async fn check(&self, user: User, _: Vec<()>) -> Verdict {
-        let pin = user.call(Catalog::of("notes").begin("notes".into())).await?.pin;
+        let pin = user.call(Catalog::of("notes").begin("notes".into(), None)).await?.pin;
         user.execute(Operation::Order(Order::DropPin { pin, fence: None })).await.unwrap();
         user.sleep(Duration::from_secs(3)).await;
         assert!(user.call(Mirror::at(0).note()).await.is_err());

@@ -4,6 +4,7 @@ mod files;
 mod invariants;
 
 use crate::roles::{Mesh, release_options};
+use selvedge::dataset::Source;
 use selvedge::dataset::{self, Version};
 use selvedge::sim::{User, Verdict, Workload};
 use selvedge::{CallError, Duration, Failure};
@@ -122,7 +123,7 @@ impl Record {
     async fn publish(&mut self, user: &User, mesh: Mesh, dataset: String) -> Result<(), Setback> {
         let published = match user
             .datasets()
-            .publish(&dataset, files::invent(user)?, release_options())
+            .publish(&dataset, files::invent(user)?.allow_shrink(true), release_options())
             .await
         {
             Err(dataset::Error::Fabric(failure)) => Err(CallError::Fabric(failure)),

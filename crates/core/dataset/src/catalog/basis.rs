@@ -2,7 +2,7 @@
 //!
 //! A sender that still waits takes a new basis, and sends the change again.
 
-use super::{records::Record, skips::last_skipped};
+use super::{Commit, Settings, records::Record, skips::last_skipped};
 use selvedge_role::{Context, Result, ensure, stored};
 use selvedge_types::Generation;
 
@@ -25,6 +25,10 @@ pub struct Basis {
     pub wall_ms: u64,
     /// How long before that its sender is last known to have waited.
     pub age_ms: u64,
+    /// Only edits with no settings have come since this revision. If it is set, more of those don't
+    /// outdate the change, unless that replaces the whole tree. A far sender could not outrun them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edited_since: Option<u64>,
 }
 
 /// Refuses a change that may have been long on its way.
@@ -38,10 +42,26 @@ pub(super) fn check_age(cx: &Context, basis: Option<Basis>) -> Result {
 }
 
 impl Record {
-    /// Counts a change, unless another has come since its basis.
+    /// Counts a change, unless one that it may not pass has come since its basis.
     pub fn revise(&mut self, cx: &mut Context, basis: Option<Basis>) -> Result {
-        ensure!(basis.is_none_or(|it| it.revision == self.revision), "{OUTDATED}");
-        self.revision = self.revision.max(last_skipped(cx)) + 1;
+        let oldest = |it: Basis| it.edited_since.and(self.edited_since).unwrap_or(self.revision);
+        let holds = |it: Basis| (oldest(it)..=self.revision).contains(&it.revision);
+        ensure!(basis.is_none_or(holds), "{OUTDATED}");
+        (self.revision, self.edited_since) = (self.revision.max(last_skipped(cx)) + 1, None);
+        Ok(())
+    }
+
+    /// The same for a commit.
+    pub fn revise_by(&mut self, cx: &mut Context, commit: &Commit) -> Result {
+        let (is_edit, since) =
+            (commit.edited.is_some(), self.edited_since.unwrap_or(self.revision));
+        let basis = commit
+            .basis
+            .map(|it| Basis { edited_since: it.edited_since.filter(|_| is_edit), ..it });
+        let is_plain = is_edit && commit.settings == Settings::default();
+        let has_skipped = self.revision < last_skipped(cx);
+        self.revise(cx, basis)?;
+        self.edited_since = (is_plain && !has_skipped).then_some(since);
         Ok(())
     }
 }

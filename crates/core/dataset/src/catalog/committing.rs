@@ -7,17 +7,17 @@
 use super::basis::check_age;
 use super::counting::{Used, most_added, most_after};
 use super::freeing::audit;
-use super::records::{AUTHORS, DATASETS, PROVEN};
+use super::records::{AUTHORS, DATASETS, KEYS, PROVEN, PUTS};
 use super::wholeness::{hint, note_whole};
 use super::{
-    Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, receipts, rights, succession,
-    versions,
+    Catalog, Commit, Draft, Edited, Version, check_quota, lease_of, line, receipts, rights,
+    succession, versions,
 };
-use crate::audit::{Count, Fault, Scope};
 use crate::distinct::MOST_BYTES;
 use crate::error::{MOVED, NOT_WHOLE};
+use crate::scope::{Count, Fault, Scope, Terms};
 use crate::shortcut::Witnessed;
-use alloc::{format, vec::Vec};
+use alloc::format;
 use selvedge_role::{Context, Error, Flow, Result, ensure, reject};
 use selvedge_types::Hash;
 use selvedge_types::token::Right;
@@ -33,7 +33,7 @@ const EMPTY: &str = "the tree has no files, as when a volume is not mounted or t
     was published; if it is meant to be empty, give --allow-empty, or allow_empty from a program";
 
 /// The version that an earlier try was answered with.
-fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
+pub(super) fn repeated(cx: &Context, commit: &Commit) -> Result<Option<Version>> {
     if let Some(receipt) = receipts::find(cx, &commit.draft.name, &receipts::key_of(commit))? {
         return receipt.answer(commit.sent(), commit.keep, commit.settings).map(Some);
     }
@@ -58,7 +58,9 @@ pub(super) async fn commit(flow: Flow<'_, Catalog>, commit: Commit) -> Result<Ve
         if made.is_none() {
             check_age(cx, commit.basis)?;
             me.hold_open(cx, &commit.draft)?;
-            AUTHORS.insert(cx, &(commit.draft.name, commit.draft.id), &rights::author(cx));
+            let draft = (commit.draft.name, commit.draft.id);
+            AUTHORS.insert(cx, &draft, &rights::author(cx));
+            commit.key.iter().for_each(|key| KEYS.insert(cx, &draft, key));
         }
         Ok(made)
     })?;
@@ -98,54 +100,17 @@ async fn audit_and_add(flow: Flow<'_, Catalog>, mut commit: Commit) -> Result<Ve
 /// Audits the draft's tree, and keeps the count. If the commit is outdated by then, its sender's
 /// next one needs no audit.
 async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fault>> {
-    let scope = flow.step_with("scope", commit.clone(), |me, cx, commit| {
-        let (Draft { name, pin, .. }, root) = (commit.draft.clone(), commit.root.hash);
-        let mut record = DATASETS.get(cx, &name)?.unwrap_or_default();
-        let (last, chunks) = (record.last, commit.root.totals.chunks);
-        if let Some(latest) = unchanged(cx, &commit)? {
-            let hint = hint(cx, &name, chunks, me.pin)?;
-            let new = Some((latest.root.hash, me.pin));
-            return Ok(Scope {
-                name,
-                after: last,
-                last,
-                carry: None,
-                new,
-                hint,
-                tagged: Vec::new(),
-            });
-        }
-        record.apply(cx, commit.settings);
-        let pin = proof_of(cx, &commit.draft, root)?.is_none().then_some(pin);
-        let may_fit = record.most.is_some_and(|it| it.saturating_add(commit.added) <= record.quota);
-        let mut hint = hint(cx, &name, chunks, pin)?;
-        let (after, tagged) = match record.quota == 0 || may_fit && pin.is_some() {
-            true => (last, Vec::new()),
-            false => {
-                // A count needs every page.
-                hint.iter_mut().for_each(|it| it.whole = None);
-                let [retired, spared] = succession::surplus(cx, &commit, record.versions + 1)?;
-                (retired.last().copied().unwrap_or(0), spared)
-            }
-        };
-        Ok(Scope { name, after, last, carry: None, new: Some((root, pin)), hint, tagged })
-    })?;
+    let scope = flow.step_with("scope", commit.clone(), |me, cx, it| me.scope_of(cx, &it))?;
     let found = audit(flow, &scope).await?;
     let input = (commit.clone(), scope, found.clone());
     flow.step_with("found", input, |me, cx, (commit, scope, found)| {
-        let Draft { name, id, pin, .. } = commit.draft.clone();
         match found {
-            Ok(mut count) if repeated(cx, &commit)?.is_none() => {
+            Ok(count) if repeated(cx, &commit)?.is_none() => {
                 me.hold_open(cx, &commit.draft)?;
-                if let Some((root, None)) = scope.new {
-                    // This one has only counted, so the first one's witness stands.
-                    let first = proof_of(cx, &commit.draft, root)?.and_then(|it| it.1.witnessed);
-                    count.witnessed = first.map(|it| Witnessed { beside: None, ..it });
-                }
-                PROVEN.insert(cx, &(name, id), &(scope, count));
+                keep_proof(cx, &commit, scope, count)?;
             }
             Err(Fault::Dropped(_)) => {
-                me.replace_pin(cx, scope.new.and_then(|it| it.1).unwrap_or(pin))
+                me.replace_pin(cx, scope.new.and_then(|it| it.1).unwrap_or(commit.draft.pin))
             }
             _ => {}
         }
@@ -154,19 +119,88 @@ async fn prove(flow: Flow<'_, Catalog>, commit: &Commit) -> Result<Result<(), Fa
     Ok(found.map(drop))
 }
 
-fn proof_of(cx: &Context, draft: &Draft, root: Hash) -> Result<Option<(Scope, Count)>> {
-    let proof = PROVEN.get(cx, &(draft.name.clone(), draft.id))?;
-    Ok(proof.filter(|(scope, _)| scope.new.is_some_and(|(proven, _)| proven == root)))
+fn keep_proof(cx: &mut Context, commit: &Commit, scope: Scope, mut count: Count) -> Result {
+    let draft = (commit.draft.name.clone(), commit.draft.id);
+    match (scope.new, scope.terms.as_ref().and_then(|it| it.puts)) {
+        (_, Some(puts)) if scope.parent().is_none() => {
+            PUTS.insert(cx, &draft, &(puts, count.used));
+            return Ok(());
+        }
+        (Some((root, None)), _) => {
+            // This one has only counted, so the first one's witness stands.
+            let first = proof_of(cx, commit, root)?.and_then(|it| it.1.witnessed);
+            count.witnessed = first.map(|it| Witnessed { beside: None, ..it });
+        }
+        (_, Some(_)) => {
+            let bytes = PUTS.get(cx, &draft)?.map_or(0, |it| it.1);
+            (count.used, count.added) = (count.used + bytes, count.added + bytes);
+        }
+        _ => {}
+    }
+    PROVEN.insert(cx, &draft, &(scope, count));
+    Ok(())
+}
+
+/// One that has taken a parent's word holds only for an edit of that.
+fn proof_of(cx: &Context, commit: &Commit, root: Hash) -> Result<Option<(Scope, Count)>> {
+    Ok(PROVEN.get(cx, &(commit.draft.name.clone(), commit.draft.id))?.filter(|(scope, _)| {
+        scope.new.is_some_and(|(proven, _)| proven == root)
+            && scope.parent().is_none_or(|it| commit.edited.is_some_and(|edit| edit.parent == it))
+    }))
+}
+
+/// What a large edit puts, until an audit has found that whole. That needs no turn.
+fn unproven_puts(cx: &Context, commit: &Commit) -> Result<Option<Hash>> {
+    let proven = PUTS.get(cx, &(commit.draft.name.clone(), commit.draft.id))?.map(|it| it.0);
+    Ok(commit.puts.filter(|&it| Some(it) != proven))
 }
 
 fn refusal(fault: Fault) -> Error {
     reject(match fault {
+        Fault::Forbidden(cause) => return Error::Forbidden(cause),
         Fault::Broken(cause) => format!("{NOT_WHOLE}{cause}"),
         Fault::Dropped(cause) | Fault::Unheard(cause) => cause + TRY_AGAIN,
     })
 }
 
 impl Catalog {
+    /// What the next audit of a commit is to do.
+    fn scope_of(&self, cx: &Context, commit: &Commit) -> Result<Scope> {
+        let (Draft { name, id, pin, .. }, root) = (&commit.draft, commit.root.hash);
+        let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
+        let (last, chunks) = (record.last, commit.root.totals.chunks);
+        let payer = AUTHORS.get(cx, &(name.clone(), *id))?.and_then(|it| it.token());
+        let scope = |new, hint, parent, puts| Scope {
+            after: last,
+            new: Some(new),
+            hint,
+            terms: Some(Terms { payer, parent, puts, ..Terms::default() }),
+            ..Scope::of(name.clone(), last)
+        };
+        if let Some(puts) = unproven_puts(cx, commit)? {
+            return Ok(scope((puts, Some(*pin)), None, None, Some(puts)));
+        }
+        let parent = versions::latest(cx, name)?.filter(|_| commit.edited.is_some());
+        let parent = parent.map(|it| (it.version.number, it.version.root.hash));
+        if let Some(latest) = unchanged(cx, commit)? {
+            let (hint, parent) =
+                (hint(cx, name, chunks, self.pin)?, parent.filter(|_| self.pin == Some(*pin)));
+            return Ok(scope((latest.root.hash, self.pin), hint, parent, None));
+        }
+        record.apply(cx, commit.settings);
+        let pin = proof_of(cx, commit, root)?.is_none().then_some(*pin);
+        let may_fit = record.most.is_some_and(|it| it.saturating_add(commit.added) <= record.quota);
+        let mut scope =
+            scope((root, pin), hint(cx, name, chunks, pin)?, parent, parent.and(commit.puts));
+        if record.quota > 0 && (pin.is_none() || !may_fit && parent.is_none()) {
+            // A count needs every page.
+            scope.hint.iter_mut().for_each(|it| it.whole = None);
+            let [retired, spared] = succession::surplus(cx, commit, record.versions + 1)?;
+            (scope.after, scope.tagged) = (retired.last().copied().unwrap_or(0), spared);
+        }
+        Ok(scope)
+    }
+
     /// Keeps a draft open for as long as its audit takes.
     fn hold_open(&mut self, cx: &mut Context, draft: &Draft) -> Result {
         self.extend(cx, draft.clone())?;
@@ -179,7 +213,7 @@ impl Catalog {
         let Some(Edited { parent, .. }) = commit.edited else { return Ok(()) };
         self.check_draft(cx, &commit.draft)?;
         let latest = versions::latest(cx, &commit.draft.name)?.map_or(0, |it| it.version.number);
-        ensure!(parent == latest, "{MOVED}");
+        ensure!(parent == latest && line::admits(cx, &commit.draft)?, "{MOVED}");
         Ok(())
     }
 
@@ -190,22 +224,23 @@ impl Catalog {
             return Ok(version);
         }
         DATASETS.get(cx, &commit.draft.name)?.unwrap_or_default().check_generation(commit)?;
+        ensure!(unproven_puts(cx, commit)?.is_none(), "{UNPROVEN}");
         self.check_parent(cx, commit)?;
         check_age(cx, commit.basis)?;
         ensure!(commit.root.totals.files > 0 || commit.allows_empty, "{EMPTY}");
         let unchanged = unchanged(cx, commit)?;
         succession::check(cx, commit, unchanged.is_none())?;
         if let Some(latest) = unchanged {
-            let proof = proof_of(cx, &commit.draft, latest.root.hash)?;
+            let proof = proof_of(cx, commit, latest.root.hash)?;
             let proof = proof.filter(|it| it.0.new.is_some_and(|(_, pin)| pin == self.pin));
-            let (_, count) = proof.ok_or(reject(UNPROVEN))?;
-            note_whole(cx, &commit.draft.name, latest.number, self.pin, &count)?;
+            let (scope, count) = proof.ok_or(reject(UNPROVEN))?;
+            note_whole(cx, &scope, latest.number, self.pin, &count)?;
             return self.end_draft(cx, commit.clone(), Some(latest));
         }
         if cx.bug("commit-trusts-dropped-pin") {
             return self.end_draft(cx, commit.clone(), None);
         }
-        let proof = proof_of(cx, &commit.draft, commit.root.hash)?;
+        let proof = proof_of(cx, commit, commit.root.hash)?;
         let (scope, count) = &proof.ok_or(reject(UNPROVEN))?;
         let added = most_added(cx, commit, scope, count)?;
         let most = most_after(cx, scope, count, commit.root)?;
@@ -214,7 +249,7 @@ impl Catalog {
             // The pages of its puts, and of its tries over other parents.
             self.note_dead(cx, (commit.added - added).min(MOST_BYTES));
         }
-        note_whole(cx, &scope.name, version.number, Some(commit.draft.pin), count)?;
+        note_whole(cx, scope, version.number, Some(commit.draft.pin), count)?;
         let quota = DATASETS.get(cx, &scope.name)?.map_or(0, |it| it.quota);
         match self.take_commits_count(cx, scope, count, version.number, most)? {
             Used::Exactly(used) => check_quota(&scope.name, used, quota)?,

@@ -5,7 +5,8 @@
 use super::records::{DATASETS, Record, UNCOUNTED, VERSIONS};
 use super::{Catalog, Commit, Version};
 use crate::Node;
-use crate::audit::{CORRECTIONS, Count, Scope};
+use crate::audit::CORRECTIONS;
+use crate::scope::{Count, Scope};
 use alloc::{format, string::String, vec::Vec};
 use core::ops::Bound;
 use selvedge_role::{Context, Result};

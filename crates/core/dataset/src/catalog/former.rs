@@ -4,7 +4,7 @@
 
 use super::freeing::{audit, make_pin};
 use super::{Catalog, Draft};
-use crate::audit::Scope;
+use crate::scope::Scope;
 use alloc::vec::Vec;
 use selvedge_role::{Context, Flow, Kept, Map, Result, reject, stored};
 use selvedge_types::{Hash, PinId};

@@ -3,18 +3,21 @@
 //! An [`Audit`](crate::Audit) carries one dataset at a time. The role only notes which have
 //! arrived, so a walk needs a few kilobytes of it however much is kept, and runs in a full fabric.
 
-use super::records::{BY_PIN, DATASETS, DRAFTS, VERSIONS};
-use super::{Catalog, former};
-use crate::audit::{Fault, Finding, Scope};
-use alloc::{format, string::String, vec::Vec};
+use super::records::{BY_PIN, DATASETS, DRAFTS, Held, VERSIONS};
+use super::{Catalog, former, shares, versions};
+use crate::scope::{Fault, Finding, Scope, Terms};
+use alloc::{boxed::Box, format, string::String, vec::Vec};
 use selvedge_role::{Context, Flow, Result, reject, stored};
-use selvedge_types::{Duration, PinId};
+use selvedge_types::{Bytes, Duration, PinId};
 
 /// A walk takes work for all that is live. So it waits this long for each byte of that to a dead one,
 const PATIENCE: Duration = Duration::from_millis(250);
 /// but at least so long that several retirements share it, and at most a day.
 const SOONEST: Duration = Duration::from_secs(1);
 const LATEST: Duration = Duration::from_secs(24 * 3600);
+
+/// While a walk waits, it asks so often whether the fabric is full. If so, it waits no longer.
+const ROOM: Duration = Duration::from_secs(10);
 
 /// The wait after a step that failed.
 const RETRY: Duration = Duration::from_secs(1);
@@ -31,11 +34,12 @@ enum Next {
     MakePin(u64),
     /// Counts a dataset's versions up to this one, and may carry them to a pin.
     Audit(String, u64, Option<PinId>),
+    Carry(Box<Scope>),
 }
 
 pub(super) async fn audit(flow: Flow<'_, Catalog>, scope: &Scope) -> Result<Finding> {
     let found = flow.audit(scope.encode()).await?;
-    crate::audit::decode(&found)
+    crate::scope::decode(&found)
 }
 
 /// Makes the pin that follows the catalog's first `had`, unless another call does.
@@ -50,6 +54,7 @@ pub(super) async fn make_pin(flow: Flow<'_, Catalog>, had: u64) -> Result {
             me.carried = None;
             me.is_recounted |= had == 0;
             cx.cancel_timer("free");
+            cx.cancel_timer("room");
         }
         Ok(())
     })
@@ -61,13 +66,9 @@ pub(super) async fn advance(flow: Flow<'_, Catalog>) -> Result {
         Next::Nothing => return Ok(()),
         Next::MakePin(had) => make_pin(flow, had).await,
         Next::Audit(name, last, carry) => {
-            let scope =
-                Scope { name, after: 0, last, carry, new: None, hint: None, tagged: Vec::new() };
-            let found = audit(flow, &scope).await;
-            flow.step_with("audited", (scope, found), |me, cx, (scope, found)| {
-                me.on_audited(cx, scope, found?)
-            })
+            go_through(flow, Scope { carry, ..Scope::of(name, last) }).await
         }
+        Next::Carry(scope) => go_through(flow, *scope).await,
     };
     flow.step_with("end", done.is_ok(), |me, cx, is_done| {
         me.is_advancing = false;
@@ -76,7 +77,41 @@ pub(super) async fn advance(flow: Flow<'_, Catalog>) -> Result {
     })
 }
 
+async fn go_through(flow: Flow<'_, Catalog>, scope: Scope) -> Result {
+    let found = audit(flow, &scope).await;
+    flow.step_with("audited", (scope, found), |me, cx, (scope, found)| {
+        me.on_audited(cx, scope, found?)
+    })
+}
+
+/// Begins the walk that is due later, if the fabric is full.
+pub(super) async fn look_at_room(flow: Flow<'_, Catalog>) -> Result {
+    flow.step("reserve", |_, cx| {
+        cx.use_reserve();
+        Ok(())
+    })?;
+    let is_full = flow.audit(Bytes::new()).await?.first() == Some(&1);
+    flow.step_with("room", is_full, |me, cx, is_full| {
+        cx.use_reserve();
+        if is_full && cx.timer("free").is_some() {
+            me.ask_for_walk(cx);
+        }
+        Ok(())
+    })
+}
+
 impl Catalog {
+    /// The pin that a kept version is known to have by now.
+    pub(super) fn pin_of(&self, name: &str, held: &Held) -> PinId {
+        let covers = |it: &(String, u64)| it.0 == name && held.version.number <= it.1;
+        self.pin.filter(|_| self.carried.as_ref().is_some_and(covers)).unwrap_or(held.pin)
+    }
+
+    /// Old pins go together, so any of them stands for all.
+    pub(super) fn older(&self, one: PinId, other: PinId) -> PinId {
+        if self.pin == Some(one) { other } else { one }
+    }
+
     /// Has a walk begin in time, now that about `bytes` more are of no use.
     pub(super) fn note_dead(&mut self, cx: &mut Context, bytes: u64) {
         cx.use_reserve();
@@ -85,6 +120,13 @@ impl Catalog {
         let wait = ratio.map_or(LATEST, |ratio| (PATIENCE * ratio).clamp(SOONEST, LATEST));
         if cx.timer("free").is_none_or(|due| due > cx.now_ms() + wait.as_millis() as u64) {
             cx.set_timer("free", wait, Catalog::at(cx.name()).free_when_due());
+        }
+        Catalog::watch_room(cx);
+    }
+
+    pub(super) fn watch_room(cx: &mut Context) {
+        if cx.timer("free").is_some() {
+            cx.every("room", ROOM, Catalog::at(cx.name()).look_at_room());
         }
     }
 
@@ -139,7 +181,14 @@ impl Catalog {
         };
         self.is_advancing = true;
         let last = DATASETS.get(cx, &name)?.map_or(0, |it| it.last);
-        Ok(Next::Audit(name, last, carry))
+        if carry.is_none() {
+            return Ok(Next::Audit(name, last, None));
+        }
+        let stem = versions::latest(cx, &name)?.map(|it| it.version).filter(|it| it.number == last);
+        let (payer, stem) = (stem.and_then(|it| it.payer()), stem.map(|it| it.root.hash));
+        let terms =
+            Some(Terms { payer, stem, shares: shares::all(cx, &name)?, ..Terms::default() });
+        Ok(Next::Carry(Scope { carry, terms, ..Scope::of(name, last) }.into()))
     }
 
     fn on_audited(&mut self, cx: &mut Context, scope: Scope, found: Finding) -> Result {
@@ -147,11 +196,20 @@ impl Catalog {
             Ok(count) => {
                 self.take_count(cx, &scope, &count, None)?;
                 if scope.carry == self.pin {
-                    self.carried = Some((scope.name, scope.last));
+                    let record = DATASETS.get(cx, &scope.name)?.unwrap_or_default();
+                    // Later edits have only the stem's chunks and their own. To go through them
+                    // too would never end while they keep coming.
+                    let grows = |(first, pin)| first <= scope.last + 1 && Some(pin) == self.pin;
+                    let has_all = scope.terms.is_some_and(|it| it.stem.is_some())
+                        && record.edits.is_some_and(grows);
+                    self.carried =
+                        Some((scope.name, if has_all { record.last } else { scope.last }));
                 }
             }
             Err(Fault::Dropped(_)) => self.wants_pin |= scope.carry == self.pin,
-            Err(Fault::Broken(cause) | Fault::Unheard(cause)) => return Err(reject(cause)),
+            Err(Fault::Broken(cause) | Fault::Unheard(cause) | Fault::Forbidden(cause)) => {
+                return Err(reject(cause));
+            }
         }
         Ok(())
     }

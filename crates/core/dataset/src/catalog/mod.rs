@@ -1,7 +1,8 @@
 //! The role that has datasets' versions, and the pin that keeps their chunks.
 //!
 //! **Every chunk of a kept version has a pin that the catalog has not dropped.** A version records
-//! the pin that all its chunks have, as their holders say at its commit. A commit is refused
+//! the pin that all its chunks have, as their holders say at its commit, or else its parent's.
+//! A commit is refused
 //! once that pin is dropped, and no pin is dropped while a version records it.
 
 mod basis;
@@ -9,10 +10,12 @@ mod committing;
 mod counting;
 mod former;
 mod freeing;
+mod line;
 mod mirroring;
 mod receipts;
 mod records;
 mod rights;
+mod shares;
 mod skips;
 mod succession;
 mod tags;
@@ -21,14 +24,15 @@ mod wholeness;
 
 pub use basis::{Basis, OUTDATED};
 pub(crate) use committing::TRY_AGAIN;
+pub(crate) use line::PLACE;
 pub use mirroring::Mirroring;
 pub use receipts::Receipt;
-pub use records::{Base, Commit, Dataset, Draft, Edited, Settings, Version};
+pub use records::{Base, Commit, Dataset, Draft, Edited, Opening, Settings, Version};
 
 use crate::error::{NO_DATASET, NOT_KEPT};
 use alloc::{format, string::String, vec::Vec};
 use former::Batch;
-use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, PROVEN, TAGS, VERSIONS};
+use records::{AUTHORS, CUT_SHORT, DATASETS, DRAFTS, KEYS, LINE, PROVEN, PUTS, TAGS, VERSIONS};
 use selvedge_role::{Context, Flow, Registry, Result, ensure, reject, role, stored};
 use selvedge_types::token::Right;
 use selvedge_types::{Duration, Hash, PinId};
@@ -109,9 +113,9 @@ impl Catalog {
         self.pin == Some(pin) || self.old.contains(&pin)
     }
 
-    fn open_draft(&mut self, cx: &mut Context, name: &String) -> Result<Draft> {
-        let latest = versions::latest(cx, name)?.map(|it| it.version);
-        let base = latest.map(|Version { number, root, .. }| Base {
+    fn open_draft(&mut self, cx: &mut Context, name: &String, opening: Opening) -> Result<Draft> {
+        let latest = versions::latest(cx, name)?;
+        let base = latest.as_ref().map(|it| it.version).map(|Version { number, root, .. }| Base {
             number,
             root: root.hash,
             bytes: Some(root.totals.bytes),
@@ -122,6 +126,16 @@ impl Catalog {
         self.drafts = self.drafts.max(skips::last_skipped(cx)) + 1;
         let draft = Draft { name: name.clone(), id: self.drafts, pin, base, is_resumed, quota };
         self.extend(cx, draft.clone())?;
+        let key = (name.clone(), draft.id);
+        opening.key.iter().for_each(|it| KEYS.insert(cx, &key, it));
+        if let Some(number) = opening.base {
+            let read = VERSIONS.get(cx, &(name.clone(), number))?.into_iter().chain(latest);
+            DRAFTS.insert(
+                cx,
+                &key,
+                &read.fold(pin, |pin, it| self.older(pin, self.pin_of(name, &it))),
+            );
+        }
         Ok(draft)
     }
 
@@ -129,7 +143,8 @@ impl Catalog {
         self.check_draft(cx, &draft)?;
         if versions::made_from(cx, &draft)?.is_none() {
             let Draft { name, id, pin, .. } = draft;
-            DRAFTS.insert(cx, &(name.clone(), id), &pin);
+            let needs = DRAFTS.get(cx, &(name.clone(), id))?.map_or(pin, |it| self.older(it, pin));
+            DRAFTS.insert(cx, &(name.clone(), id), &needs);
             let timer = lease_of(&name, id);
             cx.set_timer(&timer, LEASE, Catalog::at(cx.name()).abandon(name, id, 0));
         }
@@ -140,9 +155,13 @@ impl Catalog {
     fn close_draft(&mut self, cx: &mut Context, name: &str, id: u64) -> bool {
         cx.cancel_timer(&lease_of(name, id));
         self.go_on(cx, Duration::ZERO);
-        AUTHORS.remove(cx, &(name.into(), id));
-        PROVEN.remove(cx, &(name.into(), id));
-        DRAFTS.remove(cx, &(name.into(), id))
+        let draft = &(name.into(), id);
+        AUTHORS.remove(cx, draft);
+        KEYS.remove(cx, draft);
+        LINE.remove(cx, draft);
+        PROVEN.remove(cx, draft);
+        PUTS.remove(cx, draft);
+        DRAFTS.remove(cx, draft)
     }
 
     /// Makes a version, unless the tree is that of the `latest`.
@@ -199,14 +218,20 @@ fn check_home(cx: &Context, name: &str) -> Result {
 #[role(kind = "dataset-catalog", crate = selvedge_role)]
 impl Catalog {
     /// Begins a publication.
-    pub async fn begin(flow: Flow<'_, Self>, name: String) -> Result<Draft> {
+    pub async fn begin(
+        flow: Flow<'_, Self>,
+        name: String,
+        opening: Option<Opening>,
+    ) -> Result<Draft> {
         if flow.step_with("check", name.clone(), |me, cx, name| {
             rights::require(cx, Right::Write, &name)?;
             check_home(cx, &name).map(|()| me.pin.is_none())
         })? {
             freeing::make_pin(flow, 0).await?;
         }
-        flow.step_with("open", name, |me, cx, name| me.open_draft(cx, &name))
+        flow.step_with("open", (name, opening), |me, cx, (name, opening)| {
+            me.open_draft(cx, &name, opening.unwrap_or_default())
+        })
     }
 
     /// Keeps a draft's pins for another [`LEASE`].
@@ -223,6 +248,48 @@ impl Catalog {
             self.note_dead(cx, unwanted);
         }
         Ok(())
+    }
+
+    /// The same after a refusal. It says whether that is final: whether no other try, with this draft
+    /// or this `key`, has made a version or is under way.
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        draft: Draft,
+        key: Option<String>,
+        unwanted: u64,
+    ) -> Result<bool> {
+        let name = &draft.name;
+        self.abandon(cx, name.clone(), draft.id, unwanted)?;
+        let has_key = |it: Result<(_, String)>| it.is_ok_and(|it| Some(it.1) == key);
+        let is_under_way = key.is_some() && KEYS.under(cx, name).any(has_key);
+        Ok(!is_under_way
+            && receipts::find(cx, name, &receipts::key_for(&draft, key))?.is_none()
+            && versions::made_from(cx, &draft)?.is_none())
+    }
+
+    /// The version that a try of this commit has made, if one has.
+    pub fn outcome(&self, cx: &Context, commit: Commit) -> Result<Option<Version>> {
+        rights::require(cx, Right::Write, &commit.draft.name)?;
+        committing::repeated(cx, &commit)
+    }
+
+    /// Has an edit wait for its turn for a few seconds more, or no longer. Gives how many are ahead.
+    pub fn line_up(&mut self, cx: &mut Context, name: String, id: u64, waits: bool) -> Result<u64> {
+        rights::require(cx, Right::Write, &name)?;
+        line::set(cx, &name, id, waits)
+    }
+
+    /// How many are ahead of it now.
+    pub fn place(&self, cx: &Context, name: String, id: u64) -> Result<u64> {
+        rights::require(cx, Right::Write, &name)?;
+        line::ahead_of(cx, &name, id)
+    }
+
+    /// The newest kept version that is at least so old, or 0.
+    pub fn latest_before(&self, cx: &Context, name: String, age_ms: u64) -> Result<u64> {
+        rights::require(cx, Right::Read, &name)?;
+        versions::latest_before(cx, &name, cx.now_ms().saturating_sub(age_ms))
     }
 
     /// Makes a draft the next version, once the holders have each of its chunks under the draft's pin.
@@ -327,8 +394,10 @@ impl Catalog {
 
     /// What a change to a dataset would rest on now. Only the owner can say.
     pub fn basis(&self, cx: &Context, name: String) -> Result<Basis> {
-        let revision = self.revision(cx, name)?;
-        Ok(Basis { revision, steady: cx.steady(), wall_ms: cx.now_ms(), age_ms: 0 })
+        let revision = self.revision(cx, name.clone())?;
+        let edited_since =
+            DATASETS.get(cx, &name)?.and_then(|it| it.edited_since).or(Some(revision));
+        Ok(Basis { revision, steady: cx.steady(), wall_ms: cx.now_ms(), age_ms: 0, edited_since })
     }
 
     /// What a publication with this key has made.
@@ -415,6 +484,7 @@ impl Catalog {
     }
 
     fn on_start(&mut self, cx: &mut Context) {
+        Catalog::watch_room(cx);
         if !self.is_recounted {
             self.go_on(cx, Duration::ZERO);
         }
@@ -433,6 +503,10 @@ impl Catalog {
     fn free_when_due(&mut self, cx: &mut Context) {
         cx.use_reserve();
         self.ask_for_walk(cx);
+    }
+
+    async fn look_at_room(flow: Flow<'_, Self>) -> Result {
+        freeing::look_at_room(flow).await
     }
 
     async fn advance(flow: Flow<'_, Self>) -> Result {

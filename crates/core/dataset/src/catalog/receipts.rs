@@ -2,7 +2,7 @@
 //!
 //! The role's own memory of keys won't do: each try has its own draft and basis, and a refusal is not final.
 
-use super::{Catalog, Commit, Settings, Version};
+use super::{Catalog, Commit, Draft, Settings, Version};
 use crate::Node;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_role::{Context, Error, Map, Result, stored};
@@ -53,8 +53,12 @@ pub(super) fn find(cx: &Context, name: &str, key: &str) -> Result<Option<Receipt
 }
 
 /// A commit with no key goes by its draft. No sender's key has a control character.
+pub(super) fn key_for(draft: &Draft, key: Option<String>) -> String {
+    key.unwrap_or_else(|| format!("\t{}", draft.id))
+}
+
 pub(super) fn key_of(commit: &Commit) -> String {
-    commit.key.clone().unwrap_or_else(|| format!("\t{}", commit.draft.id))
+    key_for(&commit.draft, commit.key.clone())
 }
 
 /// Remembers the answer to `commit`.

@@ -1,8 +1,9 @@
 //! What a catalog stores, and what it is told and answers. The names of fields and maps are stored.
 
 use super::Basis;
-use crate::audit::{Count, Scope};
 use crate::dates::Times;
+use crate::payers::{Payer, Shares};
+use crate::scope::{Count, Scope};
 use crate::{Dates, Entry, Fallbacks, Kind, Modified, Node};
 use alloc::string::String;
 use selvedge_role::{Context, Map, stored};
@@ -16,12 +17,20 @@ pub(super) const VERSIONS: Map<(String, u64), Held> = Map::new("v");
 pub(super) const SKIPPED: Map<(String, u64), u64> = Map::new("n");
 /// The versions, by their [pins](Held::pin).
 pub(super) const BY_PIN: Map<(u64, (String, u64)), ()> = Map::new("p");
-/// The publications under way, each with its pin.
+/// The publications under way, each with the oldest pin that it needs.
 pub(super) const DRAFTS: Map<(String, u64), PinId> = Map::new("o");
 /// The datasets for which a publication that was cut short may have left chunks.
 pub(super) const CUT_SHORT: Map<String, ()> = Map::new("c");
 /// The drafts whose trees an audit has found whole, each with what that counted.
 pub(super) const PROVEN: Map<(String, u64), (Scope, Count)> = Map::new("a");
+/// What an audit has found whole of a large edit's own files, with its size.
+pub(super) const PUTS: Map<(String, u64), (Hash, u64)> = Map::new("e");
+/// The keys of the drafts that have one.
+pub(super) const KEYS: Map<(String, u64), String> = Map::new("f");
+/// The drafts that [wait](super::line), each with when it last said so.
+pub(super) const LINE: Map<(String, u64), u64> = Map::new("l");
+/// The [shares](super::shares) of the versions that have others' bytes than their publisher's.
+pub(super) const SHARES: Map<(String, u64), Shares> = Map::new("m");
 /// Who has sent each draft's commit.
 pub(super) const AUTHORS: Map<(String, u64), Author> = Map::new("b");
 /// The version that each of a dataset's tags names, and the same the other way round.
@@ -65,6 +74,10 @@ impl Version {
     /// What it adds, unless that has yet to be counted after a change.
     pub fn counted(&self) -> Option<u64> {
         (!self.is_guess).then_some(self.added)
+    }
+
+    pub(crate) fn payer(&self) -> Payer {
+        self.publisher.and_then(|it| it.token())
     }
 
     /// Its root, as a folder with no name.
@@ -126,6 +139,16 @@ pub struct Draft {
     pub quota: u64,
 }
 
+/// What a catalog is to know of a draft from its start.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug, Default)]
+pub struct Opening {
+    /// The [key](Commit::key) that its commit will have.
+    pub key: Option<String>,
+    /// For an edit, the version that its author has seen, or 0. That one and the latest stay readable.
+    pub base: Option<u64>,
+}
+
 /// The version that a draft builds on.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,6 +197,9 @@ pub struct Commit {
     /// Set if its tree was made from another version's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edited: Option<Edited>,
+    /// The tree of what that edit puts, if it is large. It is audited once, whatever it is laid over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub puts: Option<Hash>,
     /// Whether a mirror sends it.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub is_mirrored: bool,
@@ -240,6 +266,7 @@ impl Commit {
             allows_empty: false,
             key: None,
             edited: None,
+            puts: None,
             is_mirrored: false,
             keeps_access: false,
             generation: 0,
@@ -282,6 +309,9 @@ pub(super) struct Record {
     /// See [`Basis::revision`].
     #[serde(default)]
     pub revision: u64,
+    /// See [`Basis::edited_since`]. It is `None` unless the last change was such an edit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edited_since: Option<u64>,
     /// The last number that an earlier release gave, which noted no skips.
     #[serde(default)]
     pub unnoted: Option<u64>,
@@ -318,6 +348,9 @@ pub(super) struct Record {
     /// The versions up to this one have had a successor that was allowed to be smaller.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub shrunk_through: u64,
+    /// Each version from this number on is an edit of the one before it, with its change under this pin.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edits: Option<(u64, PinId)>,
 }
 
 impl Record {

@@ -2,7 +2,7 @@
 
 use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
 use super::succession::{MOST_RETIRED, surplus};
-use super::{Catalog, Commit, Draft, Version, tags};
+use super::{Catalog, Commit, Draft, Version, shares, tags};
 use crate::dates::Times;
 use crate::distinct::MOST_BYTES;
 use alloc::string::String;
@@ -21,6 +21,12 @@ fn newest_first<'c>(
 
 pub(super) fn latest(cx: &Context, name: &str) -> Result<Option<Held>> {
     Ok(newest_first(cx, name).next().transpose()?.map(|(_, held)| held))
+}
+
+pub(super) fn latest_before(cx: &Context, name: &str, time_ms: u64) -> Result<u64> {
+    let is_later =
+        |it: &Result<(_, Held)>| it.as_ref().is_ok_and(|it| it.1.version.published_ms > time_ms);
+    Ok(newest_first(cx, name).find(|it| !is_later(it)).transpose()?.map_or(0, |it| it.0.1))
 }
 
 fn first_after(cx: &Context, name: &str, number: u64) -> Result<Option<Held>> {
@@ -57,7 +63,7 @@ impl Record {
     /// Takes a commit's basis and settings. Its version is counted already.
     fn take_terms(&mut self, cx: &mut Context, commit: &Commit, is_new: bool) -> Result {
         ensure!(commit.keep != Some(0), "keep at least 1 version");
-        self.revise(cx, commit.basis)?;
+        self.revise_by(cx, commit)?;
         let leaves_some =
             self.versions.saturating_sub(MOST_RETIRED) > commit.keep.unwrap_or(u64::MAX);
         ensure!(
@@ -86,11 +92,18 @@ impl Catalog {
         let mut record = DATASETS.get(cx, name)?.unwrap_or_default();
         record.versions += 1;
         record.take_terms(cx, commit, true)?;
-        let is_partial = commit.is_partial_after(latest(cx, name)?.map(|it| it.version));
+        let former = latest(cx, name)?;
+        let is_partial = commit.is_partial_after(former.as_ref().map(|it| it.version));
         let added = commit.added.min(MOST_BYTES);
         self.recount(&mut record, 0, added);
 
         let (number, published_ms) = (record.next_number(cx, name), cx.now_ms());
+        let parent = former.filter(|_| commit.edited.is_some());
+        let goes_on = parent.as_ref().is_some_and(|it| it.version.number == number - 1);
+        let first = record.edits.filter(|it| it.1 == *pin).map_or(number, |it| it.0);
+        record.edits = goes_on.then_some((first, *pin));
+        // What an edit shares with its parent may have only that one's pin.
+        let pin = &parent.map_or(*pin, |it| self.older(*pin, self.pin_of(name, &it)));
         let follows_base = base.is_some_and(|it| it.number == number - 1)
             && VERSIONS.contains(cx, &(name.clone(), number - 1));
         let oldest_change = commit.oldest_change.filter(|_| follows_base);
@@ -168,7 +181,8 @@ impl Catalog {
         number: u64,
     ) -> Result {
         let key = (String::from(name), number);
-        let Some(Held { version, pin, draft, .. }) = VERSIONS.get(cx, &key)? else { return Ok(()) };
+        let Some(held) = VERSIONS.get(cx, &key)? else { return Ok(()) };
+        let (Held { version, pin, draft, .. }, shares) = (&held, shares::take(cx, name, &held)?);
         if let Some(tag) = tags::first_of(cx, name, number)? {
             return Err(reject(format_args!("{name}@{number} has the tag {tag}; untag it first")));
         }
@@ -176,7 +190,7 @@ impl Catalog {
         VERSIONS.remove(cx, &key);
         BY_PIN.remove(cx, &(pin.0, key));
         record.versions -= 1;
-        record.spent = record.spent.max(draft);
+        record.spent = record.spent.max(*draft);
         self.recount(record, version.added, 0);
         record.guess_from(number);
         let mut dead = version.added;
@@ -185,6 +199,7 @@ impl Catalog {
             let Version { added: own, root, number, .. } = next.version;
             let inherited = version.added.min(root.totals.stored.saturating_sub(own));
             dead = (version.added - inherited).max(own.min(version.added));
+            shares::pass_on(cx, name, shares, inherited, &next)?;
             next.version.added += inherited;
             if first_after(cx, name, number)?.is_some() {
                 record.spilt = record.spilt.saturating_add(version.added - inherited);

@@ -1,7 +1,7 @@
 //! Which version of a dataset is known to be whole, so that the next need be checked only where it differs.
 
 use super::records::{DATASETS, VERSIONS};
-use crate::audit::Count;
+use crate::scope::{Count, Scope};
 use crate::shortcut::{FEW, Hint, Whole};
 use alloc::string::String;
 use selvedge_role::{Context, Result};
@@ -27,12 +27,13 @@ pub(super) fn hint(
 /// Records that the audit which gave `count` has found a version whole.
 pub(super) fn note_whole(
     cx: &mut Context,
-    name: &String,
+    scope @ Scope { name, .. }: &Scope,
     number: u64,
     pin: Option<PinId>,
     count: &Count,
 ) -> Result {
     if let (Some(pin), Some(found)) = (pin, count.witnessed)
+        && scope.parent().is_none()
         && let Some(mut record) = DATASETS.get(cx, name)?
     {
         record.whole = Some((number, pin, found.witness));

@@ -233,7 +233,7 @@ fn prepare(fabric: &Memory, tree: &Contents, keep: Option<u64>) -> Commit {
 /// Begins to publish the latest version's tree again, with no base.
 fn begin_again(fabric: &Memory, keep: Option<u64>) -> Commit {
     let root = now(fabric.datasets().resolve("obs", None)).unwrap().version.root;
-    let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into()))).unwrap();
+    let mut draft = now(fabric.call(Catalog::of("obs").begin("obs".into(), None))).unwrap();
     draft.base = None;
     Commit { keep, ..Commit::of(draft, root) }
 }
@@ -476,4 +476,16 @@ fn a_setting_that_has_acted_is_described_though_the_fabric_then_fails() {
     let described = now(failing.set_and_describe("obs", settings)).unwrap().unwrap();
     assert!(described.is_public);
     assert_eq!(described, now(fabric.datasets().resolve("obs", None)).unwrap());
+}
+
+#[test]
+fn what_a_silent_publisher_has_left_is_freed_once_the_fabric_is_full() {
+    let (fabric, good) = (Memory::default(), draw(1, 20));
+    fabric.publish("obs", &good, None).unwrap();
+    prepare(&fabric, &draw(2, 100), None);
+    fabric.world().pass(600);
+    assert_ne!(fabric.stored(), chunks_of(&[&good]));
+    fabric.world().is_full = true;
+    fabric.world().pass(15);
+    assert_eq!(fabric.stored(), chunks_of(&[&good]));
 }

@@ -1,8 +1,11 @@
 //! Versions that are made by changing some files, and tags.
 
 use crate::memory::{Contents, Memory, chunks_of, draw, files, noise, now};
+use selvedge_dataset::catalog::{Commit, Opening};
+use selvedge_dataset::{Catalog, Store};
 use selvedge_dataset::{Cuts, Edit, Error, Options, Reference, Result, Settings, Source, Version};
-use selvedge_types::Rng;
+use selvedge_types::operation::Failure;
+use selvedge_types::{Hash, Rng};
 
 fn tree(entries: &[(&str, &str)]) -> Contents {
     entries.iter().map(|(path, text)| (path.as_bytes().into(), text.as_bytes().into())).collect()
@@ -239,4 +242,108 @@ fn a_draft_from_before_a_restore_passes_for_no_later_one() {
     assert!(now(fabric.datasets().commit_edit(forged, &change)).is_err());
     now(fabric.datasets().commit_edit(old, &change)).unwrap();
     assert_eq!(fabric.read("obs").unwrap(), tree(&[("first", "1"), ("new", "1"), ("old", "1")]));
+}
+
+#[test]
+fn a_try_that_its_own_key_has_overtaken_gets_that_ones_version() {
+    type Case = (&'static [(&'static str, &'static str)], &'static [&'static str]);
+    let cases: [Case; 2] = [(&[("f", "2")], &[]), (&[], &["f"])];
+    for (puts, delete) in cases {
+        let fabric = Memory::default();
+        fabric.publish("obs", &tree(&[("f", "1"), ("g", "1")]), None).unwrap();
+        let send = move |it: &Memory| {
+            edit(it, &tree(puts), Edit { key: Some("k".into()), ..deleting(delete) }, Some(1))
+        };
+        let other = fabric.clone();
+        fabric.world().before_put = Some(Box::new(move || _ = send(&other).unwrap()));
+        assert_eq!(send(&fabric).map(|it| it.number), Ok(2));
+    }
+}
+
+#[test]
+fn no_refusal_is_final_while_another_try_with_its_key_is_under_way() {
+    let (fabric, keyed) = (Memory::default(), Edit { key: Some("k".into()), ..deleting(&["f"]) });
+    fabric.publish("obs", &tree(&[("g", "1")]), None).unwrap();
+    let opening = Opening { key: Some("k".into()), base: None };
+    now(fabric.call(Catalog::of("obs").begin("obs".into(), Some(opening)))).unwrap();
+    let send = || edit(&fabric, &tree(&[]), keyed.clone(), None).unwrap_err();
+    assert!(matches!(send(), Error::Fabric(Failure::Unknown(_))));
+    fabric.world().pass(60);
+    assert!(matches!(send(), Error::NotFound(_)));
+}
+
+#[test]
+fn an_edit_that_began_amid_a_walk_can_still_read_its_base() {
+    let fabric = Memory::default();
+    fabric.publish("obs", &tree(&[("quick", "0"), ("slow", "0")]), None).unwrap();
+    now(fabric.datasets().free()).unwrap();
+    fabric.world().until_new_pin("obs");
+    let other = fabric.clone();
+    fabric.world().before_put = Some(Box::new(move || {
+        edit(&other, &tree(&[("quick", "1")]), deleting(&[]), Some(1)).unwrap();
+        other.world().pass(6);
+    }));
+    edit(&fabric, &tree(&[("slow", "1")]), deleting(&[]), Some(1)).unwrap();
+    assert_eq!(fabric.read("obs").unwrap(), tree(&[("quick", "1"), ("slow", "1")]));
+}
+
+#[test]
+fn neither_a_mishap_nor_a_hole_makes_an_edit_audit_more_than_its_change() {
+    let (fabric, mut all) = (Memory::default(), draw(3, 2000));
+    all.insert(b"banned".into(), noise(9, 200));
+    let root = fabric.publish("obs", &all, None).unwrap().root;
+    let banned = Hash::of(&noise(9, 200));
+    fabric.world().taken_down.insert(banned);
+    fabric.world().chunks.remove(&banned);
+    for round in 0..3 {
+        let before = fabric.world().audited;
+        edit(&fabric, &tree(&[("new", &round.to_string())]), deleting(&[]), Some(1)).unwrap();
+        assert!(fabric.world().audited - before < 40);
+        fabric.world().mishaps += 1;
+    }
+    let draft = now(fabric.call(Catalog::of("obs").begin("obs".into(), None))).unwrap();
+    let holes = now(fabric.datasets().commit(Commit::of(draft, root))).unwrap_err().holes();
+    assert_eq!(now(fabric.datasets().paths_with(root, &holes)).unwrap(), [b"banned"]);
+}
+
+#[test]
+fn a_large_edit_is_audited_once_however_often_it_is_overtaken() {
+    let audited = |overtakers: u64| {
+        let (fabric, large) = (Memory::default(), draw(3, 600));
+        fabric.publish("obs", &tree(&[("first", "1")]), None).unwrap();
+        let datasets = fabric.datasets();
+        let puts = files(Cuts::TINY, &large);
+        let (mut commit, change) =
+            now(datasets.prepare_edit("obs", puts, deleting(&[]), Options::default())).unwrap();
+        for it in 0..overtakers {
+            // Its audit ends, and it is refused for its age.
+            commit.basis = now(fabric.basis("obs")).unwrap();
+            fabric.world().audit_ms = 20_000;
+            now(fabric.call(Catalog::of("obs").commit(commit.clone()))).unwrap_err();
+            fabric.world().audit_ms = 0;
+            edit(&fabric, &tree(&[("small", &it.to_string())]), deleting(&[]), None).unwrap();
+        }
+        now(datasets.commit_edit(commit, &change)).unwrap();
+        assert!(fabric.read("obs").unwrap().len() > large.len());
+        fabric.world().audited
+    };
+    assert!(audited(1) < audited(0) * 5 / 4);
+}
+
+#[test]
+fn edits_outdate_only_a_change_that_replaces_the_whole_tree() {
+    let (fabric, catalog) = (Memory::default(), Catalog::of("obs"));
+    fabric.world().keeps_owners = true;
+    fabric.publish("obs", &tree(&[("a", "1")]), None).unwrap();
+    let whole = files(Cuts::TINY, &tree(&[("a", "2")]));
+    let whole = now(fabric.datasets().prepare("obs", whole, Options::default())).unwrap();
+    let basis = now(fabric.basis("obs")).unwrap();
+    for path in ["b", "c"] {
+        edit(&fabric, &tree(&[(path, "1")]), deleting(&[]), None).unwrap();
+    }
+    assert!(now(fabric.call(catalog.commit(Commit { basis, ..whole }))).unwrap_err().is_outdated());
+    let tag = |tag: &str| now(fabric.call(catalog.tag("obs".into(), tag.into(), Some(1), basis)));
+    tag("first").unwrap();
+    edit(&fabric, &tree(&[("d", "1")]), deleting(&[]), None).unwrap();
+    assert!(tag("late").unwrap_err().is_outdated());
 }

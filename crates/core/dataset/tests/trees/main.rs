@@ -8,6 +8,7 @@ mod edits;
 mod keys;
 mod memory;
 mod mirrored;
+mod payers;
 mod quotas;
 mod reading;
 mod released;

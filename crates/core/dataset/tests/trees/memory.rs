@@ -5,8 +5,10 @@ use selvedge_dataset::{
     Audit, Catalog, Cuts, Datasets, Fabric, Files, Kind, Options, Result, Source, Version,
 };
 use selvedge_role::{Call, Effect, Env, Input, Machine, Registry, State, Turn, outbox, reject};
+use selvedge_types::net::Access;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::token::{Principal, TokenId};
 use selvedge_types::{
     Bytes, Duration, Fence, Generation, Hash, OpId, PeerId, PinId, Probe, Rng, RoleId,
 };
@@ -34,6 +36,7 @@ pub struct World {
     pub lists_losses: bool,
     pub taken_down: BTreeSet<Hash>,
     pub before_commit: Option<Box<dyn FnOnce() + Send>>,
+    pub before_put: Option<Box<dyn FnOnce() + Send>>,
     /// How long each audit takes.
     pub audit_ms: u64,
     /// How far the wall clock is ahead of the steady one.
@@ -47,6 +50,12 @@ pub struct World {
     pub mishaps: u64,
     /// Chunks that are found to be bad at the next request for them.
     pub rotten: BTreeSet<Hash>,
+    pub is_full: bool,
+    /// What each token has paid for each pin.
+    pub bills: BTreeMap<(PinId, TokenId), u64>,
+    /// The named token that clients have.
+    pub token: Option<Principal>,
+    payer: Option<Access>,
     held: usize,
     messages: u64,
     /// Each call has a new owner, who begins before the change's basis is read.
@@ -96,7 +105,12 @@ pub fn draw(seed: u64, count: u64) -> Contents {
 }
 
 impl World {
-    fn env<'a>(&self, role: &'a RoleId, probe: &'a Probe) -> Env<'a> {
+    fn env<'a>(
+        &self,
+        role: &'a RoleId,
+        probe: &'a Probe,
+        client: &'a Option<Principal>,
+    ) -> Env<'a> {
         Env {
             role,
             generation: self.generation,
@@ -104,14 +118,16 @@ impl World {
             seed: 1,
             state_bytes: 0,
             restored_in: self.restored_in,
-            client: None,
+            client: client.as_ref(),
             probe,
         }
     }
 
     fn turn(&mut self, role: &RoleId, input: Input) -> Turn {
         let probe = Probe::default();
-        let (env, state) = (self.env(role, &probe), self.roles.entry(role.clone()).or_default());
+        let client = self.token.clone().filter(|_| matches!(input, Input::Call { .. }));
+        let (env, state) =
+            (self.env(role, &probe, &client), self.roles.entry(role.clone()).or_default());
         let process = Default::default();
         let machine = Machine { steady_ms: self.now_ms, has_memory: true, process };
         let turn = Registry::default().with_role::<Catalog>().turn_on(machine, state, &env, input);
@@ -142,7 +158,11 @@ impl World {
             self.drop_pin(pin);
             return Err(Failure::Gone("the pin is dropped".into()));
         }
-        let pinned = self.chunks.get_mut(&hash).map(|(_, pins)| pins.insert(pin));
+        let pinned =
+            self.chunks.get_mut(&hash).map(|(bytes, pins)| (pins.insert(pin), bytes.len()));
+        if let (Some((true, bytes)), Some(Access::Named(token))) = (pinned, self.payer) {
+            *self.bills.entry((pin, token)).or_default() += bytes as u64;
+        }
         Ok(pinned.map_or(Done::Absent, |_| Done::Stored(hash)))
     }
 
@@ -173,6 +193,8 @@ impl World {
             OpId(asked.len() as u64)
         }) {
             for (op, operation) in (1..).zip(asked.drain(..)) {
+                let (payer, operation) = operation.split();
+                self.payer = payer;
                 audit.on_outcome(OpId(op), self.execute(operation), |_, _| false);
             }
         }
@@ -190,6 +212,9 @@ impl World {
             Effect::Keep(pin, hash) => self.keep(pin, hash),
             Effect::PutPinned(pin, bytes) => self.put(pin, bytes),
             Effect::Get(hash) => self.get(hash),
+            Effect::Audit(scope) if let Some(it) = Audit::of_room(&scope, || self.is_full) => {
+                Ok(Done::Chunk(it))
+            }
             Effect::Audit(scope) => Ok(Done::Chunk(self.audit(role, &scope))),
             Effect::CreatePin(_) => {
                 self.pins.insert(PinId(self.serial));
@@ -230,6 +255,13 @@ impl World {
         self.turn(&to.role, Input::Start);
         self.turn(&to.role, Input::Call { id, method: &to.method, args: &to.args });
         while self.perform(&to.role) {}
+    }
+
+    /// Takes the first step of a walk that has been asked for.
+    pub fn until_new_pin(&mut self, name: &str) {
+        let role = &Catalog::of(name).free_now().into_invocation().unwrap().role;
+        self.turn(role, Input::Timer);
+        assert!(self.perform(role) && self.pins.len() == 2);
     }
 
     fn change_owners(&mut self) {
@@ -283,7 +315,7 @@ impl World {
                 }
                 let (probe, empty) = (Probe::default(), State::new());
                 let (env, state) =
-                    (self.env(&to.role, &probe), self.roles.get(&to.role).unwrap_or(&empty));
+                    (self.env(&to.role, &probe, &None), self.roles.get(&to.role).unwrap_or(&empty));
                 let registry = Registry::default().with_role::<Catalog>();
                 let result =
                     registry.query_at(Some(self.now_ms), state, &env, &to.method, &to.args);
@@ -319,8 +351,12 @@ impl Fabric for Memory {
     async fn execute(&self, operation: Operation) -> Outcome {
         let is_commit = matches!(&operation, Operation::Call { invocation, .. } if invocation.method == "commit");
         let interlude = self.world().before_commit.take_if(|_| is_commit);
+        let is_put = matches!(operation, Operation::PutPinned { .. });
+        let interlude = interlude.or_else(|| self.world().before_put.take_if(|_| is_put));
         interlude.into_iter().for_each(|interlude| interlude());
-        self.world().execute(operation)
+        let mut world = self.world();
+        world.payer = world.token.as_ref().map(Principal::access);
+        world.execute(operation)
     }
 
     async fn sleep(&self, _: Duration) {

@@ -23,6 +23,9 @@ impl Activation {
         fence: Fence,
     ) {
         let view = &ocx.store.view;
+        if let Some(answer) = Audit::of_room(scope, || view.full_slots() > 0) {
+            return self.finish_effect(cx, ocx, shared, target, Some(Ok(answer)));
+        }
         let up = view.members().map(|(peer, _)| peer).filter(|&peer| view.is_up(peer));
         let begin = || Audit::new(scope, fence, up.collect()).map(Box::new);
         match self.outbox.take_audit(target).map_or_else(begin, Ok) {

@@ -4,7 +4,7 @@ use super::activation::{Activation, Phase, config};
 use super::batches::{self, Taking};
 use super::failures::READ;
 use super::{OwnerCx, Resource, Shared};
-use alloc::{borrow::Cow, format, sync::Arc, vec};
+use alloc::{borrow::Cow, format, string::String, sync::Arc, vec};
 use selvedge_access::Account;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{LocalStore, Pos, Record, Replica};
@@ -175,8 +175,10 @@ impl Activation {
         let batch = batches::unpack(&id, &mut method, &mut args);
         let input = Input::Call { id: &id, method: &method, args: &args };
         let turn = self.compute_for(cx, store, shared, Some(&client), input);
-        if self.is_declared && Control::named(&method) == Some(Control::Delete) && !turn.is_repeat {
-            let why = format!("{} is declared; lower its kind's count first", self.role);
+        if Control::named(&method) == Some(Control::Delete)
+            && !turn.is_repeat
+            && let Some(why) = self.why_it_stays()
+        {
             return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
         }
         if Control::named(&method).is_none()
@@ -441,6 +443,21 @@ impl Activation {
             Some((holder, Resource::Memory, _)) => no_memory(store, holder),
             Some((_, Resource::Disk, _)) | None => Refusal::Disk,
         })
+    }
+
+    /// Why it can't be deleted, if so.
+    fn why_it_stays(&self) -> Option<String> {
+        let why = match self.role.kind() {
+            "dataset-catalog" => "keeps datasets and their numbers; retire their versions instead",
+            "dataset-mirror" | "mirror-index" => {
+                "is the fabric's own; `mirror remove` ends a mirror"
+            }
+            "token-directory" => "is the fabric's own; `token revoke` ends a token",
+            "program-rollout" => "is the fabric's own; `rollout undo` ends a rollout",
+            _ if self.is_declared => "is declared; lower its kind's count first",
+            _ => return None,
+        };
+        Some(format!("{} {why}", self.role))
     }
 
     /// A role that is always on comes back if it was deleted before it was declared.

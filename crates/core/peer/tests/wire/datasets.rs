@@ -27,7 +27,7 @@ fn publish(fabric: &mut Fabric, byte: u8) -> [Bytes; 2] {
     let (mut files, mut chunks) = (Files::cut(Cuts::STANDARD), Chunks(Vec::new()));
     files.file("data", vec![byte; 9000]).unwrap();
     let root = files.write_to(&mut chunks).unwrap();
-    let draft = call(fabric, Catalog::of("obs").begin("obs".into()));
+    let draft = call(fabric, Catalog::of("obs").begin("obs".into(), None));
     for chunk in &chunks.0 {
         run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
     }
@@ -106,7 +106,7 @@ fn commit_files(fabric: &mut Fabric, first: u8, count: u8) -> Option<u64> {
     let (mut files, mut chunks) = (Files::cut(Cuts::STANDARD), Chunks(Vec::new()));
     (0..count).for_each(|it| files.file(format!("{it:03}"), vec![it; 5000]).unwrap());
     let root = files.write_to(&mut chunks).unwrap();
-    let draft = call(fabric, Catalog::of("obs").begin("obs".into()));
+    let draft = call(fabric, Catalog::of("obs").begin("obs".into(), None));
     for chunk in chunks.0.iter().filter(|it| it.len() != 5000 || it[0] >= first) {
         run(fabric, Operation::put(chunk.clone(), draft.pin)).unwrap();
     }
@@ -137,7 +137,7 @@ fn a_commit_asks_only_about_its_change_until_a_peer_has_had_a_mishap() {
         assert!(commit_files(&mut fabric, 0, 100) > Some(200));
         assert!(commit_files(&mut fabric, 100, 101).unwrap() < 20);
         fabric.wait(5);
-        let draft = call(&mut fabric, Catalog::of("obs").begin("obs".into()));
+        let draft = call(&mut fabric, Catalog::of("obs").begin("obs".into(), None));
         mishap(&mut fabric);
         if number == 2 {
             let root = call(&mut fabric, Catalog::of("obs").resolve("obs".into(), None));

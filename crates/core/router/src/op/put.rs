@@ -18,9 +18,9 @@ use selvedge_view::Condition;
 const FAR_COPIES: u64 = 2;
 
 const FULL: &str = "the fabric is full: the peers that would hold this chunk have no room. \
-                    Drop a pin, or add peers";
+                    Retire versions, drop a pin of your own, or add peers";
 const ONE_HOST: &str = "the fabric is full: only one host has room for this chunk. \
-                        Drop a pin, or add peers on another host";
+                        Retire versions, drop a pin of your own, or add peers on another host";
 const MOVING: &str = "the peers that would hold this chunk are full, and have yet to hand it over \
                       to others that have room";
 

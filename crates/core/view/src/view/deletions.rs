@@ -161,6 +161,22 @@ impl View {
         pin <= self.body.deletions.last_pin
     }
 
+    /// Refuses a client's drop of a role's pin. Such a role goes on listing what it has lost.
+    pub fn check_own_pin(&self, pin: PinId) -> Result<(), String> {
+        let Some(role) = self.pin(pin).and_then(Pin::role) else { return Ok(()) };
+        let (lost, instead) = match role.kind() {
+            "dataset-catalog" => (
+                "every version of its datasets, tagged or not",
+                "to make room, give `selvedge dataset free`, or retire versions. ",
+            ),
+            _ => ("what that role keeps under it", ""),
+        };
+        Err(format!(
+            "pin {pin} belongs to {role}, and dropping it destroys {lost}; {instead}To drop it all the \
+             same, give --for-good, or for_good from a program"
+        ))
+    }
+
     /// The version in which the pins' ids last skipped, or 0.
     pub fn pins_skipped_in(&self) -> ViewVersion {
         ViewVersion(self.body.deletions.last_pin.0 / PINS_PER_VERSION)
