@@ -32,6 +32,9 @@ pub enum Command {
     Publish {
         dataset: String,
         folder: PathBuf,
+        /// Let it retire releases that have much more
+        #[arg(long)]
+        allow_shrink: bool,
         #[command(flatten)]
         fabric: Fabric,
     },
@@ -69,9 +72,10 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Command::Setup { shards, fabric } => fabric.run(async |it| setup(it, shards).await),
-            Command::Publish { dataset, folder, fabric } => fabric.run(async |it| {
+            Command::Publish { dataset, folder, allow_shrink, fabric } => fabric.run(async |it| {
                 let release =
-                    folder::publish(&it.client, mesh(it).await?, &dataset, &folder).await?;
+                    folder::publish(&it.client, mesh(it).await?, &dataset, &folder, allow_shrink)
+                        .await?;
                 it.output.print(&release, || format!("published version {}", release.version))
             }),
             Command::Fetch { dataset, folder, fabric } => fabric.run(async |it| {

@@ -2,15 +2,22 @@
 
 use crate::roles::{Mesh, Release, release_options};
 use anyhow::{Context, Result, ensure};
-use selvedge::client::{Client, Leftovers};
-use selvedge::dataset::Address;
+use selvedge::client::{Client, Leftovers, OnDisk};
+use selvedge::dataset::{Address, Source};
 use std::fs::File;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
 use std::path::Path;
 
 /// Stores the files under `folder` as the dataset's next release.
-pub async fn publish(client: &Client, mesh: Mesh, dataset: &str, folder: &Path) -> Result<Release> {
-    let version = client.publish_folder(dataset, folder, release_options(), drop).await?;
+pub async fn publish(
+    client: &Client,
+    mesh: Mesh,
+    dataset: &str,
+    folder: &Path,
+    may_shrink: bool,
+) -> Result<Release> {
+    let tree = OnDisk::open(folder, drop)?.allow_shrink(may_shrink);
+    let version = client.datasets().publish(dataset, tree, release_options()).await?;
     let newest = client.invoke(mesh.indexer(dataset).refresh(dataset.into())).await;
     let newest = newest
         .with_context(|| format!("version {} is published, but not indexed", version.number))?;

@@ -121,7 +121,11 @@ fn no_slip_of_an_operator_destroys_a_dataset_or_publishes_the_fabric() {
     fs::create_dir(fabric.path("bare")).unwrap();
     fs::write(fabric.path("bare/.not_mounted"), "").unwrap();
     let publish = |folder| fabric.command(&["dataset", "publish", "obs", folder, "--keep=1"]);
-    assert_refused(&mut publish("bare"), "--allow-shrink");
+    let stray = publish("bare").output().unwrap();
+    assert!(
+        !stray.status.success()
+            && String::from_utf8_lossy(&stray.stderr).contains("--allow-shrink")
+    );
     assert_refused(&mut publish("."), "only your data");
     assert_refused(&mut fabric.command(&["dataset", "commit", "obs", "--put=a=1=no/a=bare"]), "./");
     fabric.json(&["token", "create", "t", "--read=obs", "--out=tree/deep/t.toml"]);

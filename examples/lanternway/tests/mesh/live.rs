@@ -46,7 +46,7 @@ fn a_published_folder_comes_back_identical_while_a_site_restarts() {
     fs::remove_file(source.join("deep/er/large.bin")).unwrap();
     for release in 2..6 {
         fs::write(source.join("release"), release.to_string()).unwrap();
-        fabric.json(&["publish", "maps", "source"]);
+        fabric.json(&["publish", "maps", "source", "--allow-shrink"]);
     }
     eventually("the first release's space", || {
         let space = fabric.json(&["space"]);
