@@ -175,7 +175,9 @@ def test_only_an_admin_sees_inside_a_role_and_captures_it(fabric: Fabric, tmp_pa
     tokens = (tomllib.loads(it.read_text())["token"] for it in files)
     client, writer = (Client([fabric.url(0)], it, patience=0) for it in tokens)
     writer.call("list/seen", "append", {"value": "tea"})
-    assert client.show_role("list/seen")["maps"]["v"]["first"] == [{"key": 0, "value": "tea"}]
+    assert client.show_role("list/seen")["maps"]["v"]["first"] == [
+        {"key": {"bytes": "0000000000000000", "guess": 0}, "value": "tea"}
+    ]
     (tmp_path / "capture").write_bytes(client.capture_role("list/seen"))
     replayed = subprocess.check_output([PROGRAM, "replay", tmp_path / "capture"], text=True)
     assert "2 turns ran again" in replayed

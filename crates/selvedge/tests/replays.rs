@@ -143,7 +143,8 @@ fn a_live_answers_bug_is_replayed_after_many_calls_and_its_owners_death() {
     let captured = fabric.json(&["role", "capture", "mirror/a", "-o", "file", "--failures-only"]);
     assert!(captured["failures"].as_u64() >= Some(2) && captured["turns"] == 0, "{captured}");
     let shown = fabric.json(&["role", "show", "mirror/a"]);
-    assert_ne!(shown["maps"]["sizes"]["first"][13], json!({ "key": 13, "value": 7 }));
+    let entry = &shown["maps"]["sizes"]["first"][13];
+    assert_ne!([&entry["key"]["guess"], &entry["value"]], [13, 7]);
     fabric.end();
 
     let (code, report, log) = replay(&fabric.path("file"), false, &[]);
@@ -190,9 +191,10 @@ fn only_an_admin_looks_inside_and_bad_files_are_refused() {
         stock
     };
     let shown = String::from_utf8(stock(&["role", "show", "mirror/a"]).output().unwrap().stdout);
-    assert!(
-        shown.unwrap().starts_with("value: {\"notes\":1}\nmap sizes:\n  {\"key\":1,\"value\":2}")
-    );
+    assert!(shown.unwrap().starts_with(concat!(
+        "value: {\"notes\":1}\nmap sizes:\n",
+        r#"  {"key":{"bytes":"0000000000000001","guess":1},"value":2}"#
+    )));
     assert!(
         stock(&["role", "capture", "mirror/a", "-o", "file"]).output().unwrap().status.success()
     );

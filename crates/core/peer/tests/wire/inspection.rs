@@ -113,7 +113,10 @@ fn a_role_shows_what_it_has_even_while_suspended_and_only_to_an_admin() {
     assert!(show_text(&mut fabric, 0).unwrap().contains(&u128::MAX.to_string()));
     let shown = show(&mut fabric, 0);
     let pages = &shown["maps"]["pages"];
-    assert_eq!((&pages["first"][1]["key"], &pages["more"]), (&json!(["a", 1]), &json!(true)));
+    assert_eq!(
+        (&pages["first"][1]["key"]["guess"], &pages["more"]),
+        (&json!(["a", 1]), &json!(true))
+    );
     assert_eq!(shown["timers"]["first"][0]["every_ms"], 600_000);
     assert_eq!(shown["suspended"], true);
 

@@ -6,7 +6,7 @@ use alloc::{format, string::String};
 use core::ops::Range;
 
 /// A `Value` takes an object that begins with this name for the JSON in that field's string.
-const RAW_MARK: &str = "$serde_json::private::RawValue";
+pub(crate) const RAW_MARK: &str = "$serde_json::private::RawValue";
 
 /// Where each string and number of valid JSON is, at any depth.
 pub(crate) fn atoms(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
@@ -40,6 +40,13 @@ pub(crate) fn is_wide(atom: &str) -> bool {
 pub(crate) fn is_raw_mark(atom: &str) -> bool {
     (atom.starts_with("\"$") || atom.starts_with("\"\\"))
         && serde_json::from_str::<String>(atom).is_ok_and(|it| it == RAW_MARK)
+}
+
+/// It is quicker than looking at each string.
+#[inline]
+pub(crate) fn may_have_raw_mark(json: &[u8]) -> bool {
+    json.len() > RAW_MARK.len()
+        && json.iter().fold(false, |has, it| has | matches!(it, b'$' | b'\\'))
 }
 
 /// Says what of `read` has become something else in the JSON that is written for it.

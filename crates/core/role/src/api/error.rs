@@ -33,14 +33,15 @@ pub(crate) fn within(what: &str, bytes: usize, limit: usize) -> Result {
 
 /// Errors are stored and sent, so their text is bounded too.
 pub(crate) fn shorten(mut error: Error) -> Error {
-    if let Error::NoSuchMethod(text)
-    | Error::BadArgument(text)
-    | Error::Rejected(text)
-    | Error::TooLarge(text)
-    | Error::Suspended(text)
-    | Error::Crashed(text) = &mut error
-    {
-        text.truncate(text.floor_char_boundary(limits::ERROR_BYTES));
+    match &mut error {
+        Error::NoSuchMethod(text)
+        | Error::BadArgument(text)
+        | Error::Rejected(text)
+        | Error::TooLarge(text)
+        | Error::Suspended(text)
+        | Error::Forbidden(text)
+        | Error::Crashed(text) => text.truncate(text.floor_char_boundary(limits::ERROR_BYTES)),
+        Error::KeyReused => {}
     }
     error
 }

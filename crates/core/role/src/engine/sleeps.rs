@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 /// How much later the limit is, so that a wall clock that is right comes first.
 const MARGIN_MS: u64 = 1000;
 
-/// How much of a wait that runs to its limit a change of owner may leave uncounted.
-const READING_MS: u64 = 60_000;
+/// The time waited is stored this often, since any next owner's clock may be behind. Owners look at
+/// their timers every 10 s, so a change of owner leaves at most a minute uncounted.
+const READING_MS: u64 = 50_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Reading {
@@ -74,7 +75,7 @@ impl Context<'_> {
             self.drop_limit(&name, limit);
         } else if limit <= now {
             return Some(name);
-        } else if self.next_limit() < self.due(&name) && now - self.reading()?.ms >= READING_MS {
+        } else if now - self.reading()?.ms >= READING_MS {
             self.note_waited(now);
         }
         None

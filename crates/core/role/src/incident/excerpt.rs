@@ -71,11 +71,11 @@ impl Excerpt {
         self.entries.iter().filter_map(|it| it.2)
     }
 
-    /// Whether it has all of the maps' entries in `read`.
-    pub fn has_maps_of(&self, read: &[Span]) -> bool {
+    /// Whether it has all the entries in `read` that lie in `space`.
+    pub fn has(&self, space: Space, read: &[Span]) -> bool {
         let mut spans = Vec::from_iter(&self.spans);
         spans.sort_unstable();
-        let mut read = read.iter().filter(|it| it.start.starts_with(Space::Maps.prefix()));
+        let mut read = read.iter().filter(|it| it.start.starts_with(space.prefix()));
         read.all(|Span { start, end }| {
             let before = spans[..spans.partition_point(|it| it.0 <= *start)].last();
             start >= end || before.is_some_and(|it| it.1 >= *end)

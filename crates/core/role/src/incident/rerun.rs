@@ -2,6 +2,7 @@
 
 use super::excerpt::Excerpt;
 use super::{Class, Fault, chunks, is_of_an_incident};
+use crate::engine::layout::Space;
 use crate::engine::reads::Reads;
 use crate::inspect::{self, Given};
 use crate::{Json, Registry, State, Tuning};
@@ -97,21 +98,31 @@ impl Incident {
         let shown = inspect::input(state, &input);
         let registry = registry.clone().with_tuning(self.tuning);
         let turn = registry.turn_noting(Some(&reads), given.machine, state, &env, input);
+        let spans = reads.spans();
+        let is_same = |it: &Fault| {
+            (&it.method, it.class, &it.error) == (&self.method, self.class, &self.error)
+        };
+        let is_same = turn.fault.as_deref().is_some_and(is_same);
+        // Nothing can stand in for these, and a turn that lacks them takes another course.
+        if !is_same
+            && [Space::Value, Space::Flows].into_iter().any(|it| !self.excerpt.has(it, &spans))
+        {
+            return Err("its value or its call's earlier results were too large to keep".into());
+        } else if turn.method.is_none() && turn.fault.is_none() {
+            return Err("with the state that was kept, the turn reaches no method".into());
+        }
         let own = turn.writes.iter().map(|(key, value)| (&key[..], value.clone()));
         let own = own.filter(|it| !inspect::is_bookkeeping(it.0) && !is_of_an_incident(it.0));
         let calls =
             state.iter().filter(|it| self.class != Class::SetAside && crate::is_of_a_call(it.0));
-        let is_same = |it: &Fault| {
-            (&it.method, it.class, &it.error) == (&self.method, self.class, &self.error)
-        };
         Ok(Rerun {
             wall_ms: given.wall_ms,
             input: shown,
             earlier: inspect::changes(calls.map(|(key, value)| (&key[..], Some(value.clone())))),
-            is_same: turn.fault.as_deref().is_some_and(is_same),
+            is_same,
             changes: inspect::changes(own),
             replies: inspect::replies(&turn),
-            is_exact: reads.is_whole() && self.excerpt.has_maps_of(&reads.spans()),
+            is_exact: reads.is_whole() && self.excerpt.has(Space::Maps, &spans),
             fault: turn.fault.map(|it| *it),
         })
     }

@@ -4,15 +4,16 @@ use super::{json, records::hex};
 use crate::{Json, Key};
 use alloc::{string::String, vec, vec::Vec};
 
-/// The likeliest key with these bytes: text, a number, a hash, or an array of up to three.
-pub fn guess(bytes: &[u8]) -> Json {
+/// A key's bytes, which several types may give, and the likeliest key that has them.
+pub fn describe(bytes: &[u8]) -> Json {
+    object! { "bytes": hex(bytes), "guess": guess(bytes) }
+}
+
+/// Text, a number, a hash, or an array of up to three.
+fn guess(bytes: &[u8]) -> Option<Json> {
     // Text is seldom an accident, while any eight bytes are a number.
-    let all = readings(bytes, 3).into_iter();
-    match all.min_by_key(|(doubts, _)| *doubts).map(|(_, parts)| parts).as_deref() {
-        Some([only]) => only.clone(),
-        Some(parts) => json(parts),
-        None => object! { "bytes": hex(bytes) },
-    }
+    let (_, parts) = readings(bytes, 3).into_iter().min_by_key(|(doubts, _)| *doubts)?;
+    Some(if let [only] = &parts[..] { only.clone() } else { json(&parts) })
 }
 
 /// Each way to read all of `bytes` as at most `most` parts, with how unlikely it is.
@@ -54,7 +55,14 @@ mod tests {
     fn shown(key: impl Key) -> String {
         let mut bytes = Vec::new();
         key.encode(&mut bytes);
-        guess(&bytes).get().into()
+        guess(&bytes).unwrap().get().into()
+    }
+
+    #[test]
+    fn a_key_that_is_guessed_wrongly_says_that_it_is_a_guess() {
+        let mut bytes = Vec::new();
+        (1u32, 2u32).encode(&mut bytes);
+        assert_eq!(describe(&bytes).get(), r#"{"bytes":"0000000100000002","guess":4294967298}"#);
     }
 
     #[test]

@@ -118,7 +118,7 @@ fn insertion(key: &[u8], new: &Bytes) -> Option<Json> {
         (Space::Value, _) => object! { "value": value(new) },
         (Space::Maps, _) => {
             let (map, key) = map_key(key)?;
-            object! { "map": map, "key": keys::guess(key), "value": value(new) }
+            object! { "map": map, "key": keys::describe(key), "value": value(new) }
         }
         (Space::Timers, _) => timer(key, new, &mut value)?,
         (Space::Outbox, Some((number, _))) => {
@@ -158,7 +158,7 @@ fn removal(key: &[u8]) -> Option<Json> {
         (Space::Lifecycle, _) => object! { "lifecycle": Lifecycle::default() },
         (Space::Maps, _) => {
             let (map, key) = map_key(key)?;
-            object! { "map": map, "key": keys::guess(key), "removed": true }
+            object! { "map": map, "key": keys::describe(key), "removed": true }
         }
         (Space::Timers, Some((due, name))) => {
             object! { "timer": str::from_utf8(name).ok()?, "due_ms": due, "removed": true }

@@ -103,7 +103,7 @@ impl Page<'_> {
             let (name, prefix) = (records::map_key(key)?.0, prefix(key)?);
             let entries =
                 within(state, Span::of_prefix(key[..prefix].into())).map(|(key, value)| {
-                    object! { "key": keys::guess(&key[prefix..]), "value": brief(value) }
+                    object! { "key": keys::describe(&key[prefix..]), "value": brief(value) }
                 });
             Some((name, self.list(entries)))
         };

@@ -291,6 +291,17 @@ fn owners_that_change_add_up_their_time_asleep() {
 }
 
 #[test]
+fn a_next_owner_whose_clock_is_behind_adds_at_most_a_minute() {
+    let seconds = slept(YEAR_MS, |world, second| {
+        if second == 590 {
+            world.clock_error = 0;
+            world.fail_over(&id("clock/a"));
+        }
+    });
+    assert!((600..=661).contains(&seconds), "{seconds}");
+}
+
+#[test]
 fn a_clock_that_is_behind_for_a_while_ends_no_sleep_early() {
     let seconds = slept(YEAR_MS, |world, second| {
         world.clock_error = if (100..200).contains(&second) { 0 } else { YEAR_MS };

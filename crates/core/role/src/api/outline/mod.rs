@@ -17,6 +17,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A value with more, as a deep tree has, gets one sum for all of them.
 const MOST_FIELDS: usize = 256;
 
+/// So many bytes of a text or a chunk are hashed in the time that one of JSON is written.
+const HASHED_BYTES: usize = 256;
+
 /// The sums of a value.
 #[derive(Default)]
 pub struct Outline {
@@ -28,6 +31,8 @@ pub struct Outline {
     sum: u64,
     /// Each field's sum and name, by its path.
     fields: BTreeMap<u32, (u64, &'static str)>,
+    /// How much JSON would take as long to write as this took to make.
+    bytes: usize,
 }
 
 /// An [`Outline`] as it is stored: each field's path and sum. The value itself has the path 0.
@@ -137,12 +142,14 @@ impl Outline {
     fn key(&mut self, key: &(impl Serialize + ?Sized)) -> [u8; 8] {
         let mut alone = Outline::default();
         alone.whole(key);
+        self.bytes += alone.bytes;
         let key = alone.sum.to_le_bytes();
         self.mark(Mark::Key, &key);
         key
     }
 
     fn mark(&mut self, mark: Mark, bytes: &[u8]) {
+        self.bytes += 2 + bytes.len() / HASHED_BYTES;
         self.sum = self.sum.wrapping_add(mark.hash(self.place, bytes));
     }
 
@@ -190,6 +197,20 @@ impl Digest {
 impl Given<'_> {
     pub(crate) fn value(value: &impl Stored) -> Self {
         Given::Value(Outline::of(value))
+    }
+
+    /// The same for one that each replay also writes as `json`.
+    pub(crate) fn written(value: &impl Stored, json: &[u8]) -> Self {
+        Given::Value(Outline { bytes: json.len(), ..Outline::of(value) })
+    }
+
+    /// What it costs each replay, in bytes of JSON.
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Given::Nothing => 0,
+            Given::Value(outline) => outline.bytes,
+            Given::Json(json, _) => json.len(),
+        }
     }
 
     pub(crate) fn digest(&self) -> Option<Digest> {

@@ -4,6 +4,7 @@
 //! this build lacks. A null adds nothing, so such a type may still gain an `Option`.
 
 use super::{Mark, Outline};
+use crate::api::sorted::is_unordered;
 use core::fmt::Error;
 use serde::ser::{self, Serialize, Serializer};
 
@@ -27,15 +28,6 @@ impl Outline {
         self.place = Mark::Name.hash(outer, name.as_bytes());
         Ok(Parts { to: self, outer, length: 0, key: [0; 8] })
     }
-}
-
-/// Whether a `T` is a hash table, or goes through one. serde writes a set as it does a list, so only
-/// the type's name tells them apart. A table that is missed can only park a call.
-fn is_unordered<T>() -> bool {
-    let mut names = core::any::type_name::<T>().split('<').map(|it| it.trim_start_matches('&'));
-    names.find(|name| !name.starts_with("core::iter::adapters::map::")).is_some_and(|name| {
-        name.starts_with("std::collections::hash::") || name.starts_with("hashbrown::")
-    })
 }
 
 macro_rules! leaves {

@@ -2,6 +2,7 @@
 
 use super::rest::Visit;
 use super::{Closed, Json, Outline, Stored};
+use crate::api::atoms::RAW_MARK;
 use crate::{Error, Value};
 use alloc::collections::{BTreeMap, BTreeSet, BinaryHeap, LinkedList, VecDeque};
 use alloc::{borrow::Cow, boxed::Box, ffi::CString, rc::Rc, string::String, sync::Arc, vec::Vec};
@@ -43,7 +44,7 @@ macro_rules! integers {
 integers!(u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize);
 leaves!(true: bool, char, String, Box<str>, Rc<str>, Arc<str>, Cow<'static, str>, SmolStr);
 leaves!(true: Bytes, Hash, PinId, Generation, Duration);
-leaves!(false: Value, serde_json::Number, serde_json::Map<String, Value>);
+leaves!(false: serde_json::Number, serde_json::Map<String, Value>);
 leaves!(false: file::Part, file::ChunkList, Error, RoleId, Fence, CString);
 leaves!(false: Author, Caller, Grant, TokenId);
 leaves!(false: IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6);
@@ -66,6 +67,28 @@ macro_rules! floats {
     )*};
 }
 floats!(f32 f64);
+
+impl Stored for Value {
+    const MAY_HAVE_FIELDS: bool = false;
+
+    fn is_plain(&self, depth: u8) -> bool {
+        match self {
+            // A larger float may have been an integer.
+            Value::Number(it) => !it.is_f64() || it.as_f64().is_some_and(|it| it.abs() < 9e18),
+            Value::Array(elements) => are_plain(elements, depth),
+            Value::Object(fields) => {
+                depth > 0
+                    && fields.iter().all(|(name, it)| name != RAW_MARK && it.is_plain(depth - 1))
+            }
+            Value::Null | Value::Bool(_) | Value::String(_) => true,
+        }
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        self == other
+    }
+}
+impl Closed for Value {}
 
 impl Stored for () {
     fn is_plain(&self, _: u8) -> bool {
