@@ -4,7 +4,9 @@
 //! it a part too, or one of them could make its holders full, and cost them their slots.
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
+use super::replicas::Replicas;
 use super::{LocalStore, Replica};
+use core::mem::replace;
 use selvedge_role::incident::Class;
 use selvedge_store::IndexBudget;
 use selvedge_types::{MAX_CHUNK_BYTES, RoleId};
@@ -19,6 +21,9 @@ const DELETED_PART: u64 = 2;
 /// What async calls hold may take this part of the budget beside it, and two chunks. It would
 /// otherwise stop the roles that those calls wait for.
 const HELD_PART: u64 = 4;
+/// All logs' tails may take this part of the budget beside it. They only save copying, so no call is
+/// refused for them.
+const TAILS_PART: u64 = 8;
 /// What one role's calls hold may fill a smaller holder, or a disk, once it is this much.
 const MUCH_HELD_BYTES: u64 = 4 << 20;
 /// A role is large once it has more than this part of the budget.
@@ -46,6 +51,8 @@ pub struct Totals {
     pub memory: u64,
     /// The part of that which deleted roles take.
     pub deleted_memory: u64,
+    /// The part which the other roles' tails take.
+    pub tail_memory: u64,
     /// The size of their states, and of what their async calls hold in those.
     pub state_bytes: u64,
     pub held_bytes: u64,
@@ -57,6 +64,7 @@ impl Totals {
         Totals {
             memory: replica.memory(),
             deleted_memory: if replica.is_deleted { replica.memory() } else { 0 },
+            tail_memory: if replica.is_deleted { 0 } else { replica.log.tail_memory() },
             state_bytes: replica.log.state_bytes(),
             held_bytes: replica.log.held_bytes(),
             incident_bytes: replica.log.incident_bytes(),
@@ -66,6 +74,7 @@ impl Totals {
     pub fn replace(&mut self, old: Totals, new: Totals) {
         self.memory = self.memory + new.memory - old.memory;
         self.deleted_memory = self.deleted_memory + new.deleted_memory - old.deleted_memory;
+        self.tail_memory = self.tail_memory + new.tail_memory - old.tail_memory;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.held_bytes = self.held_bytes + new.held_bytes - old.held_bytes;
         self.incident_bytes = self.incident_bytes + new.incident_bytes - old.incident_bytes;
@@ -75,7 +84,31 @@ impl Totals {
 impl Replica {
     pub(super) fn memory(&self) -> u64 {
         let tables = if self.log.is_packed() { PACKED_ROLE_BYTES } else { ROLE_BYTES };
-        tables + self.log.state_bytes() + self.log.tail_bytes()
+        tables + self.log.state_memory() + self.log.tail_memory()
+    }
+}
+
+impl Replicas {
+    /// Keeps the tails to their budget, now that that of `role` has grown or may shrink. Those that
+    /// grew first are cut, each to its state's share of half the budget.
+    pub(super) fn bound_tails(&mut self, role: &RoleId) {
+        let budget = self.tuning.memory_bytes / TAILS_PART;
+        if self.roles.get_mut(role).is_some_and(|it| !replace(&mut it.is_uncut, true)) {
+            self.uncut.push_back(role.clone());
+        }
+        // Roles that have left the memory stay in the queue.
+        while (self.totals.tail_memory > budget || self.uncut.len() > 2 * self.roles.len())
+            && let Some(role) = self.uncut.pop_front()
+        {
+            let Some(replica) = self.roles.get_mut(&role) else { continue };
+            replica.is_uncut = false;
+            if !self.pins.contains_key(&role) {
+                let before = Totals::of(replica);
+                let share = u128::from(budget / 2) * u128::from(before.state_bytes);
+                replica.log.shed((share / u128::from(self.totals.state_bytes.max(1))) as u64);
+                self.totals.replace(before, Totals::of(replica));
+            }
+        }
     }
 }
 
@@ -121,7 +154,8 @@ impl LocalStore {
     pub fn role_memory(&self) -> u64 {
         let (totals, shelves) = (self.replicas.totals, self.replicas.shelves.memory());
         let beside = (totals.deleted_memory + shelves).min(self.tuning.memory_bytes / DELETED_PART);
-        totals.memory + shelves - beside
+        let tails = totals.tail_memory.min(self.tuning.memory_bytes / TAILS_PART);
+        totals.memory + shelves - beside - tails
     }
 
     /// Whether this peer may go on copying `role`, while unfinished copies take `pending` bytes.

@@ -6,10 +6,6 @@ use selvedge_types::Bytes;
 pub use selvedge_types::Pos;
 use serde::{Deserialize, Serialize};
 
-/// The values of a record up to this size share its allocation. Those of a larger one are
-/// copied, or one small entry could keep megabytes of replaced values alive.
-const SHARED_BYTES: usize = 512;
-
 /// One turn's changes to a role's state. They are encoded once, by the owner, and the same bytes
 /// go on the wire, into each journal and into memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,13 +26,10 @@ impl Record {
         Record { pos, writes: bytes.into() }
     }
 
-    /// Keys with their new values, or `None` to remove them.
+    /// Keys with their new values, or `None` to remove them. Each value is a copy, or a small entry
+    /// would keep its whole record alive.
     pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
-        let keep = |value: &[u8]| match self.writes.len() {
-            ..=SHARED_BYTES => self.writes.slice_ref(value),
-            _ => Bytes::copy_from_slice(value),
-        };
-        self.borrowed_writes().map(move |(key, value)| (key, value.map(keep)))
+        self.borrowed_writes().map(|(key, value)| (key, value.map(Bytes::copy_from_slice)))
     }
 
     /// Its writes as they are stored and sent.

@@ -69,6 +69,7 @@ impl Recovery {
                     records.into_owned().into_iter().for_each(|record| log.push(record));
                     log.trim(least, u64::MAX);
                 });
+                replicas.bound_tails(&role);
             }
             Entry::Patch { .. } => {}
             Entry::Page { role, pos, first, last, pairs } => {

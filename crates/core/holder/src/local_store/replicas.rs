@@ -50,6 +50,8 @@ pub struct Replica {
     pub(super) was_away: bool,
     /// Whether its slot's [`Sum`] lists it as changed.
     pub(super) is_changed: bool,
+    /// Whether it is in the queue of those whose tails may be cut.
+    pub(super) is_uncut: bool,
 }
 
 /// What the journal says about one slot.
@@ -96,6 +98,8 @@ pub struct Replicas {
     pub(super) shelves: Shelves,
     /// The slots of the roles that were last taken out of their sums, oldest first.
     taken_out: VecDeque<SlotId>,
+    /// The roles whose tails have changed since they were last cut, in that order.
+    pub(super) uncut: VecDeque<RoleId>,
     /// Every role in memory, in order.
     names: BTreeSet<RoleId>,
     /// Those that have work, so that no view has to look at the others.
@@ -129,6 +133,7 @@ impl Replicas {
             deleted: ByPoint::default(),
             shelves: Shelves::default(),
             taken_out: VecDeque::new(),
+            uncut: VecDeque::new(),
             names: BTreeSet::new(),
             working: BTreeSet::new(),
             pins: BTreeMap::new(),
@@ -356,6 +361,7 @@ impl Replicas {
             }
             assert!(log.last() > from, "a patch took the log of {role} back from {from:?}");
         });
+        self.bound_tails(role);
     }
 
     /// Sets [`Replica::unloaded_in`].
@@ -366,11 +372,14 @@ impl Replicas {
     /// Lets go of records that were kept only until they had committed, up to the index `commit`.
     pub fn trim(&mut self, role: &RoleId, commit: u64) {
         let least = self.tuning.tail_bytes;
-        if let Some(replica) = self.get(role)
-            && replica.log.wants_trim(least)
-            && !self.pins.contains_key(role)
-        {
-            self.edit(role, replica.lsn, |log| log.trim(least, commit));
+        let Some(replica) = self.roles.get_mut(role) else { return };
+        replica.log.release(commit);
+        let (lsn, is_uncut) = (replica.lsn, replica.is_uncut);
+        if replica.log.wants_trim(least) && !self.pins.contains_key(role) {
+            self.edit(role, lsn, |log| log.trim(least, commit));
+        }
+        if !is_uncut {
+            self.bound_tails(role);
         }
     }
 

@@ -265,6 +265,33 @@ fn a_role_that_fills_the_memory_beside_a_large_index_makes_no_peer_full() {
 }
 
 #[test]
+fn the_old_records_of_small_roles_stop_no_growth() {
+    let mut fabric = fabric();
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    fabric.tuning.data_plane.memory_bytes = BUDGET;
+    restart(&mut fabric);
+    for round in 0..20 {
+        for name in 0..30 {
+            call(&mut fabric, Depot::at(name).keep(0, 600 - round))
+                .expect("the role has not grown");
+        }
+    }
+    call(&mut fabric, Depot::at("new").keep(0, 10_000)).expect("the states take half the budget");
+}
+
+#[test]
+#[should_panic(expected = "health hides the full memory")]
+fn known_issue_health_does_not_say_that_memory_refuses_growth() {
+    let mut fabric = fabric();
+    fill(&mut fabric, "a");
+    fabric.wait(20);
+    call(&mut fabric, Depot::at("new").keep(0, 10_000)).unwrap_err();
+    fabric.wait(5);
+    let is_told = |it: selvedge_peer::Verdict| format!("{it:?}").contains("memory budget");
+    assert!(crate::health::verdicts(&fabric).any(is_told), "health hides the full memory");
+}
+
+#[test]
 fn a_full_role_can_remove_a_small_entry() {
     let mut fabric = fabric();
     call(&mut fabric, Depot::at("a").keep(0, 5)).unwrap();

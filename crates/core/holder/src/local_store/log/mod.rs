@@ -16,8 +16,14 @@ use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
 use stored_state::StoredState;
 
-/// What an entry costs in memory beyond its own bytes, roughly.
+/// What an entry adds to the size of a state, beyond its own bytes.
 const OVERHEAD: u64 = 64;
+/// What it takes in memory on top of that. A tree's nodes are about half full, and the allocator rounds.
+const TREE_BYTES: u64 = 128;
+/// So many entries fit in a tree's first node, which each role is counted for.
+const FIRST_NODE: usize = 11;
+/// The same for a record in the tail: its place there, and the list of what it has replaced.
+const APPLIED_BYTES: u64 = 192;
 /// How much is allocated at a time for a page's keys and small values.
 const PACKED_BYTES: usize = 4096;
 const MAX_TAIL_BYTES: u64 = 32 << 20;
@@ -92,6 +98,8 @@ pub struct Log {
     base: Pos,
     tail: VecDeque<Applied>,
     tail_bytes: u64,
+    /// No record after this index may leave the tail.
+    keep_after: u64,
 }
 
 impl Log {
@@ -129,7 +137,12 @@ impl Log {
         self.state_bytes
     }
 
-    /// The memory that it takes.
+    /// The memory that the state takes, but for its tree's first node.
+    pub fn state_memory(&self) -> u64 {
+        self.state_bytes + self.state.tree_len().saturating_sub(FIRST_NODE) as u64 * TREE_BYTES
+    }
+
+    /// What async calls hold of the state.
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes
     }
@@ -139,9 +152,9 @@ impl Log {
         self.incident_bytes
     }
 
-    /// The size of the records that it keeps.
-    pub fn tail_bytes(&self) -> u64 {
-        self.tail_bytes
+    /// The memory that its records take.
+    pub fn tail_memory(&self) -> u64 {
+        self.tail_bytes + self.tail.len() as u64 * APPLIED_BYTES
     }
 
     /// By how much `writes` would make the state larger.
@@ -219,6 +232,17 @@ impl Log {
         self.trim_to(self.usual_tail(least_bytes), keep_after);
     }
 
+    /// Lets a later [`shed`](Self::shed) forget records up to this index.
+    pub fn release(&mut self, keep_after: u64) {
+        self.keep_after = keep_after;
+    }
+
+    /// Forgets as many records as it may, until they take no more than `memory`.
+    pub fn shed(&mut self, memory: u64) {
+        while self.tail_memory() > memory && self.forget_oldest() {}
+        self.tail.shrink_to(2 * self.tail.len());
+    }
+
     /// Whether `trim` may free anything.
     pub fn wants_trim(&self, least_bytes: u64) -> bool {
         self.tail_bytes > self.usual_tail(least_bytes) || self.state.can_pack()
@@ -243,11 +267,16 @@ impl Log {
     }
 
     fn trim_to(&mut self, limit: u64, keep_after: u64) {
-        while self.tail_bytes > limit && self.base.index < keep_after {
-            let Some(oldest) = self.tail.pop_front() else { break };
-            self.tail_bytes -= oldest.size;
-            self.base = oldest.record.pos;
-        }
+        self.keep_after = keep_after;
+        while self.tail_bytes > limit && self.forget_oldest() {}
+    }
+
+    fn forget_oldest(&mut self) -> bool {
+        let may_go = self.base.index < self.keep_after;
+        let Some(oldest) = self.tail.pop_front_if(|_| may_go) else { return false };
+        self.tail_bytes -= oldest.size;
+        self.base = oldest.record.pos;
+        true
     }
 
     /// Where `records`, which follow `after` in another log, join this one: the last place that
@@ -376,6 +405,21 @@ mod tests {
         grow(&mut log, &mut Rng::new(1), 1, 1);
         let last = |state: &State| state.values().next_back().map(core::ptr::from_ref);
         assert_eq!(last(&read), last(&log.state()), "the state was copied");
+    }
+
+    #[test]
+    fn small_entries_take_no_more_memory_than_is_counted() {
+        let mut log = Log::default();
+        let taken = allocation_counter::measure(|| {
+            for index in 1..20_000_u64 {
+                let value = (Bytes::from_static(b"value"), Some(alloc::vec![7; 300].into()));
+                let entry = (Bytes::copy_from_slice(&index.to_be_bytes()), Some("1".into()));
+                log.push(Record::new(Pos { generation: Generation(1), index }, &[value, entry]));
+                log.trim(0, u64::MAX);
+            }
+        });
+        let (taken, counted) = (taken.bytes_current as u64, log.state_memory() + log.tail_memory());
+        assert!((counted * 2 / 3..counted).contains(&taken), "{taken} bytes count as {counted}");
     }
 
     fn catch_up(log: &mut Log, source: &Log) -> Option<Rewind> {

@@ -42,6 +42,11 @@ impl StoredState {
         }
     }
 
+    /// How many entries its tree has.
+    pub fn tree_len(&self) -> usize {
+        if let StoredState::Open(state) = self { state.len() } else { 0 }
+    }
+
     pub fn can_pack(&self) -> bool {
         matches!(self, StoredState::Open(state)
             if state.len() <= MOST_PACKED && Lifecycle::of(state).is_deleted() && is_idle(state))
