@@ -18,12 +18,19 @@ pub struct Caller {
     pub backlog_ms: Option<u16>,
     /// What it has proved, or the client that it asks for.
     pub access: Access,
+    /// If its call is dated, when that may no longer begin. Otherwise it is `NEVER`.
+    pub deadline: Time,
 }
 
 impl Caller {
     /// A peer that wants no part of a chunk.
     pub fn new(to: Endpoint, op: OpId) -> Caller {
-        Caller { to, op, part: None, backlog_ms: None, access: Access::Peer }
+        Caller { to, op, part: None, backlog_ms: None, access: Access::Peer, deadline: Time::NEVER }
+    }
+
+    /// Whether its call has a deadline.
+    pub fn is_dated(self) -> bool {
+        self.deadline != Time::NEVER
     }
 
     /// What a request that is passed on for it must say.

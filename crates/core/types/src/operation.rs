@@ -206,8 +206,7 @@ pub enum Operation {
     Keep { hash: Hash, pin: PinId, fence: Option<Fence> },
     /// Runs a method once. Calls with the same `key` count as one.
     Call { invocation: Invocation, key: Option<SmolStr> },
-    /// The same for a call that was made `waited` ago. An [operator's](Invocation::is_control) has
-    /// only the rest of its time.
+    /// The same for a call that was made `waited` ago. It has only the rest of its time to begin.
     LateCall { invocation: Invocation, key: Option<SmolStr>, waited: Duration },
     /// Runs a read-only method, linearizably.
     Query(Invocation),

@@ -40,10 +40,15 @@ impl Given {
         Given { at: Instant::now(), clock: None }
     }
 
-    /// Refuses a change that is too old.
-    pub async fn of(gateway: &Gateway, on: &Connection, head: &Parts) -> Result<Given, Error> {
+    /// Refuses a change that is too old. A request that `is_query` is none, whatever its stamp.
+    pub async fn of(
+        gateway: &Gateway,
+        on: &Connection,
+        head: &Parts,
+        is_query: bool,
+    ) -> Result<Given, Error> {
         let given = match head.headers.get(STAMP) {
-            _ if head.method.is_safe() => return Ok(Given::now()),
+            _ if head.method.is_safe() || is_query => return Ok(Given::now()),
             Some(stamp) => Box::pin(Given::by_stamp(gateway, stamp)).await?,
             None => Given { at: on.presence().arrived, clock: None },
         };
@@ -135,6 +140,10 @@ fn too_old() -> Failure {
     let cause = "the request or its stamp may be over 10 s old, so its sender may have given it up; \
         send it again with a new stamp, or give a long upload ?revision=N in place of one";
     Failure::Refused { cause: cause.into(), retry_after: Duration::ZERO }
+}
+
+pub fn has_stamp(head: &Parts) -> bool {
+    head.headers.contains_key(STAMP)
 }
 
 fn parse(text: &HeaderValue) -> Option<(Stamp, &str)> {

@@ -19,6 +19,7 @@ mod publishing;
 mod ranges;
 mod roles;
 pub mod s3;
+mod settling;
 mod watches;
 
 use crate::auth::Granted;
@@ -68,7 +69,9 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let body = Upload::new(body, gateway.connections.charge_upload(on));
     on.set_transfer(false);
     let page = gateway.page_of(&head);
+    let settled = settling::settle_dataset(gateway, &head, segments).await;
     let answer = match is_anonymous {
+        _ if let Err(error) = settled => Err(error),
         _ if let Some(reply) = page.as_ref().and_then(|_| origins::preflight(&head)) => Ok(reply),
         _ if is_dataset => {
             exchange.route = if count > 2 { "dataset_get" } else { "datasets" };
@@ -155,7 +158,10 @@ async fn route(
     crate::upload::check_codings(&head.headers)?;
     conditions::check_write(head)?;
     keys::check(head, segments)?;
-    let given = Given::of(gateway, on, head).await?;
+    let is_query = given::has_stamp(head)
+        && matches!(*segments, ["v1", "roles", kind, name, method]
+            if roles::right_for(gateway, &granted, &parse_role(kind, name)?, &decode(method)?) == Right::Read);
+    let given = Given::of(gateway, on, head, is_query).await?;
     match *segments {
         ["v1", "stamp"] => {
             is("status", "GET", Need::Token)?;

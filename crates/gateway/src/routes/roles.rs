@@ -1,6 +1,7 @@
 //! Calling roles.
 
-use super::{Answer, given::Given, keys, watches};
+use super::given::{Given, has_stamp};
+use super::{Answer, keys, settling, watches};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::upload::Upload;
@@ -70,8 +71,12 @@ pub async fn call(
     let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
     let invocation = Invocation { role, method: method.into(), args };
     let operation = if is_query {
+        if has_stamp(head) {
+            Box::pin(settling::settle(gateway, invocation.role.clone())).await?;
+        }
         Operation::Query(invocation)
-    } else if invocation.is_control()
+    } else if given.is_stamped()
+        || invocation.is_control()
         || [Catalog::KIND, Directory::KIND].contains(&invocation.role.kind())
     {
         // These kinds' methods publish, retire and revoke. What another kind's do, only its author knows.

@@ -267,6 +267,25 @@ async fn a_change_that_has_waited_gets_no_new_time() {
 }
 
 #[tokio::test]
+async fn a_read_takes_a_stamp_that_is_too_old_for_a_change() {
+    let fabric = Fabric::start().await;
+    let (admin, value) = (fabric.bearer(Access::Admin), r#"{"value":1}"#);
+    assert_eq!(fabric.ask("POST /v1/datasets/obs", tar_of("Monday")).await.status, 201);
+    let (append, young, old) =
+        ("POST /v1/roles/list/a/append", fabric.stamp().await, "selvedge-stamp: 1.2.a");
+    assert_eq!(fabric.send(append, &[&admin, &young], value).await.status, 200);
+    fabric.send(append, &[&admin, old], value).await.assert_error(503, "given it up");
+    for (name, length) in [("a", 1), ("unused", 0)] {
+        let line = format!("POST /v1/roles/list/{name}/read");
+        assert_eq!(
+            fabric.send(&line, &[&admin, old], r#"{"from":0}"#).await.json()["length"],
+            length
+        );
+    }
+    assert_eq!(fabric.send("GET /d/obs/1/day", &[&admin, old], "").await.body, "Monday");
+}
+
+#[tokio::test]
 async fn a_loss_needs_a_stamp_which_any_peer_may_have_given() {
     let mut fabric = Fabric::start().await;
     let (admin, line) = (fabric.bearer(Access::Admin), "POST /v1/peers/c/declare-lost");

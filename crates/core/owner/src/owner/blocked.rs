@@ -25,6 +25,12 @@ impl Blocked {
     pub fn note_parked(&mut self, role: &RoleId, why: &str) {
         self.parked.insert(role.clone(), format!("{why:.300}"));
     }
+
+    /// Why the role has last parked a call, if one still is.
+    pub fn why_parked(&self, store: &LocalStore, role: &RoleId) -> Option<&str> {
+        let why = self.parked.get(role)?;
+        (parked_calls(&store.replicas.get(role)?.log.state()) > 0).then_some(why)
+    }
 }
 
 impl Owners {

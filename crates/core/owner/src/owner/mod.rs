@@ -287,8 +287,9 @@ impl Owners {
         self.with(cx, ocx, &role, |it, cx, ocx, shared| {
             it.keep_for(cx.now, idle_time);
             let is_next = it.wants_time.is_none() && shared.pace.has_time();
-            // An operator's call has a deadline, which has just been checked.
+            // A call's date has just been checked.
             if is_next
+                || caller.is_dated()
                 || Control::named(&work.invocation.method).is_some()
                 || it.refusal(ocx.store, work.id.is_some()).is_some()
             {

@@ -84,8 +84,8 @@ impl Activation {
             } else if !shared.pace.has_time() {
                 return self.wants_time = Some(cx.now);
             } else if let Some((_, caller, work)) = self.queued.pop_front() {
-                // An operator's date was checked before this wait, so it must come again.
-                match work.is_operators() {
+                // A date was checked before this wait, so it must come again.
+                match caller.is_dated() {
                     true => caller.refuse(cx, ocx.store.epoch(self.slot), Refusal::CatchingUp),
                     false => self.serve(cx, ocx, shared, caller, work),
                 }

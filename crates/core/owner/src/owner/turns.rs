@@ -43,12 +43,6 @@ pub struct Work {
     pub round_trips: RoundTrips,
 }
 
-impl Work {
-    pub(super) fn is_operators(&self) -> bool {
-        self.invocation.is_control() && !matches!(self.id, Some(CallId::Message { .. }))
-    }
-}
-
 /// Answers a query of a role that no call has created, without creating it: a reader must not be
 /// able to fill disks. Witnesses that have sealed nothing prove that the role has never run.
 pub fn query_unused(
@@ -149,6 +143,10 @@ impl Activation {
         if let Some(refusal) = self.refusal(store, work.id.is_some() && !frees) {
             return caller.refuse(cx, store.epoch(self.slot), refusal);
         }
+        // It may have waited for its token's quota.
+        if cx.now >= caller.deadline {
+            return caller.refuse(cx, store.epoch(self.slot), Refusal::CatchingUp);
+        }
         if self.phase != Phase::Running {
             return self.queued.push_back((cx.now + store.tuning.timeout, caller, work));
         }
@@ -215,6 +213,7 @@ impl Activation {
             }
             self.outbox.drop_first(&target, store.replicas.last_of(&self.role).index + 1);
         }
+        let is_repeat = turn.is_repeat;
         match self.apply(cx, store, shared, turn, false) {
             Some(Ok((_, first))) if let Some(rest) = batch => {
                 let since = cx.now.before(store.tuning.timeout);
@@ -242,6 +241,11 @@ impl Activation {
                 let earlier =
                     self.unfinished.insert(id, caller).filter(|earlier| *earlier != caller);
                 earlier.inspect(|earlier| earlier.answer(cx, self.gate.epoch, Response::Deposed));
+                if is_repeat {
+                    let parked = shared.blocked.why_parked(store, &self.role).map(Into::into);
+                    let index = store.replicas.last_of(&self.role).index;
+                    self.gate.answer(cx, index, caller, Response::Running { parked });
+                }
             }
         }
         // A role that was declared while it was suspended could not come back then.

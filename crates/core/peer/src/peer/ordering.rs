@@ -20,13 +20,18 @@ impl PeerState {
         }
     }
 
-    /// Whether an operator's call to a role has come in time. If not, its caller is sent a stamp.
-    pub(super) fn is_in_time(&self, cx: &mut Cx, arrival: &Arrival, caller: Caller) -> bool {
-        let is_in_time = self.date_in(cx, arrival).is_some_and(|given| cx.now < given.deadline);
-        if !is_in_time {
+    /// When a dated call's time ends, if it has come before that. If not, its caller is sent a stamp.
+    pub(super) fn deadline_of(
+        &self,
+        cx: &mut Cx,
+        arrival: &Arrival,
+        caller: Caller,
+    ) -> Option<Time> {
+        let deadline = self.date_in(cx, arrival).map(|it| it.deadline).filter(|it| cx.now < *it);
+        if deadline.is_none() {
             caller.ask_for_date(cx, self.membership.stamp(cx.now));
         }
-        is_in_time
+        deadline
     }
 
     fn date_in(&self, cx: &Cx, arrival: &Arrival) -> Option<Began> {

@@ -65,6 +65,18 @@ impl Shelf {
         Ok(())
     }
 
+    pub async fn compare(cx: Flow<'_, Self>, size: usize) -> Result {
+        for _ in 0..2 {
+            cx.step_with("text", size, |_, _, size| Ok("x".repeat(size)))?;
+        }
+        cx.sleep(Duration::from_millis(10)).await?;
+        Err(reject("the text has not changed"))
+    }
+
+    pub async fn doze(cx: Flow<'_, Self>) -> Result {
+        cx.sleep(Duration::from_secs(30)).await
+    }
+
     pub fn check(&mut self, word: String) -> Result {
         ensure!(word.is_empty(), "{word} is wrong");
         Ok(())
@@ -184,6 +196,25 @@ fn a_failure_that_has_read_more_than_is_kept_says_so() {
         [without.is_exact, without.is_same, with.is_exact, with.is_same],
         [false, false, false, true]
     );
+}
+
+#[test]
+fn a_failure_whose_calls_results_were_not_all_kept_is_not_run() {
+    for (size, is_run) in [(500_000, true), (900_000, false)] {
+        let mut fabric = fabric_of(registry());
+        run(&mut fabric, Shelf::at(7).compare(size)).unwrap_err();
+        let rerun = reruns(&capture(&mut fabric, &shelf()).unwrap(), true).remove(0);
+        assert_eq!(rerun.map(|it| it.is_same).ok(), is_run.then_some(true));
+    }
+}
+
+#[test]
+fn a_caller_that_gives_up_hears_that_its_call_still_runs() {
+    let mut fabric = fabric_of(registry());
+    let op = call(&mut fabric, Shelf::at(7).doze());
+    fabric.wait(15);
+    let cause = fabric.outcome(op).unwrap().clone().unwrap_err().to_string();
+    assert!(cause.contains("still running on") && !cause.contains("no answer"), "{cause}");
 }
 
 #[test]

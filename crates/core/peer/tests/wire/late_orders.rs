@@ -158,6 +158,56 @@ fn a_deletion_that_has_waited_has_only_the_rest_of_its_time() {
     assert_ne!(append(&mut fabric), first);
 }
 
+fn read_list(fabric: &mut Fabric, node: usize, method: &str, args: &str) -> OpId {
+    begin(fabric, node, Operation::Query(list(method, args)))
+}
+
+fn length(fabric: &mut Fabric, node: usize) -> u64 {
+    let op = read_list(fabric, node, "read", r#"{"from":0}"#);
+    let page = finish(fabric, op).and_then(Done::into_reply).unwrap().1.unwrap();
+    serde_json::from_slice::<selvedge_role::Page>(&page).unwrap().length
+}
+
+fn dated_append(waited: Duration) -> Operation {
+    Operation::LateCall { invocation: list("append", r#"{"value":1}"#), key: None, waited }
+}
+
+#[test]
+fn any_dated_call_has_only_the_rest_of_its_time() {
+    let mut fabric = running(None);
+    fabric.wait(30);
+    let op = fabric.submit(dated_append(Duration::from_secs(5)));
+    finish(&mut fabric, op).unwrap();
+    let before = length(&mut fabric, 0);
+    let held = hold(&mut fabric, |packet| packet.from == CLIENT);
+    let op = fabric.submit(dated_append(Duration::from_secs(9)));
+    fabric.wait(2);
+    release(&mut fabric, &held);
+    assert!(finish(&mut fabric, op).is_err());
+    assert_eq!(length(&mut fabric, 0), before);
+}
+
+#[test]
+fn an_operators_read_waits_for_a_turn_that_only_the_owner_has() {
+    let mut fabric = running(None);
+    fabric.wait(30);
+    let op = fabric.submit(dated_append(Duration::ZERO));
+    finish(&mut fabric, op).unwrap();
+    let owner = newest(&fabric).owner(&list("read", "").role).unwrap().0 as usize;
+    let (reader, before) = (usize::from(owner == 0), length(&mut fabric, 0));
+    let held = hold(&mut fabric, move |packet| {
+        packet.from == owner && packet.frame.open().unwrap().protocol == Protocol::Replication
+    });
+    begin(&mut fabric, owner, dated_append(Duration::from_secs(9)));
+    fabric.wait(1);
+    let settling = read_list(&mut fabric, reader, "$show", r#"{"limit":0}"#);
+    fabric.wait(1);
+    assert_eq!((length(&mut fabric, reader), fabric.outcome(settling)), (before, None));
+    release(&mut fabric, &held);
+    finish(&mut fabric, settling).unwrap();
+    assert_eq!(length(&mut fabric, reader), before + 1);
+}
+
 #[test]
 fn an_operators_call_gets_no_new_time_while_its_role_is_activated() {
     let mut fabric = running(None);

@@ -2,10 +2,10 @@
 
 use super::Run;
 use super::order::{Given, ask_anyone};
-use alloc::{boxed::Box, format};
+use alloc::{boxed::Box, format, string::String};
 use selvedge_types::operation::{Failure, Invocation, Outcome};
 use selvedge_types::request::{CallId, Refusal, RequestKind};
-use selvedge_types::{Bytes, Cx, Duration, PeerId, RoleId, SlotConfig};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, RoleId, SlotConfig, Time};
 
 /// A new stamp is this far past what the role has forgotten, which may rise meanwhile.
 const RESTAMP_MARGIN_MS: u64 = 5000;
@@ -14,14 +14,24 @@ const RESTAMP_MARGIN_MS: u64 = 5000;
 pub(crate) struct Call {
     pub invocation: Invocation,
     pub id: CallId,
-    /// Set for an operator's call, such as a deletion, which is dated like an order.
+    /// Set for a call that is dated like an order: an operator's, or one whose age is known.
     pub given: Option<Box<Given>>,
+    pub running: Option<Box<Running>>,
+}
+
+/// An owner's last word that the call goes on.
+#[derive(Clone, Debug)]
+pub(crate) struct Running {
+    pub owner: PeerId,
+    pub at: Time,
+    pub parked: Option<String>,
 }
 
 impl Call {
-    pub fn new(cx: &Cx, invocation: Invocation, id: CallId, waited: Duration) -> Call {
-        let given = invocation.is_control().then(|| Box::new(Given::new(cx, None, waited)));
-        Call { invocation, id, given }
+    pub fn new(cx: &Cx, invocation: Invocation, id: CallId, waited: Option<Duration>) -> Call {
+        let waited = waited.or(invocation.is_control().then_some(Duration::ZERO));
+        let given = waited.map(|waited| Box::new(Given::new(cx, None, waited)));
+        Call { invocation, id, given, running: None }
     }
 
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {

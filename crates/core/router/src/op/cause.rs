@@ -1,12 +1,15 @@
 //! Says why an operation failed, and names the peers that it failed at.
 
-use super::{Op, Standing, Task};
+use super::{Op, Standing, Task, call::Running};
 use crate::health::Health;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::{Failure, Order};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, PeerId, SlotConfig, Time};
 use selvedge_view::{Condition, View};
+
+/// A call is sent again several times in this span, so an owner that still ran it would have said so.
+const WORD_LASTS: Duration = Duration::from_secs(5);
 
 /// What last kept an operation from ending.
 #[derive(Clone, Debug)]
@@ -38,6 +41,18 @@ impl Op {
     }
 
     fn cause(&self, now: Time, view: &View, health: &Health) -> String {
+        if let Task::Call(call) = &self.task
+            && let Some(Running { owner, at, parked }) = call.running.as_deref()
+            && now - *at < WORD_LASTS
+            && let Some(owner) = view.member(*owner)
+        {
+            let parked = parked.as_ref().map(|why| format!("; its role has parked a call: {why}"));
+            return format!(
+                "the call is still running on {}, and goes on; with an idempotency key, ask again for its result{}",
+                owner.name,
+                parked.unwrap_or_default()
+            );
+        }
         let Some(Obstacle { refusal, peer }) = &self.contacts.obstacle else {
             // A peer that has taken it is silent until a view has.
             if matches!(self.task, Task::Order(Order::DeclareLost(_), _)) {

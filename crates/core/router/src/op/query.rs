@@ -1,11 +1,12 @@
 //! Reading a role in one round trip: the owner answers, and the rest of a quorum confirms that it
 //! has sealed no later generation. If the owner is late, the replicas are polled too.
 
-use super::{Run, call::locate, poll::Poll};
+use super::call::{Call, locate};
+use super::{Run, poll::Poll};
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, Outcome, RoleError};
-use selvedge_types::request::{CallId, RequestKind};
+use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Generation, PeerId, SlotConfig, ViewVersion};
 
 #[derive(Clone, Debug)]
@@ -15,8 +16,8 @@ pub(crate) struct Query {
     /// Whether the owner's last reading was of an earlier generation. It is then alive, not late.
     was_stale: bool,
     poll: Option<Box<Poll>>,
-    /// The id of the call that it began as, before an owner said that its method is read-only.
-    pub was_call: Option<Box<CallId>>,
+    /// The call that it began as, before an owner said that its method is read-only.
+    pub was_call: Option<Box<Call>>,
 }
 
 /// An owner's answer that still needs witnesses.
@@ -64,7 +65,8 @@ impl Query {
         if unread && run.acked(owner, config.epoch).is_some() {
             run.discard(owner);
         }
-        let is_spare = config.is_quorum(|peer| peer != owner);
+        // Only the owner has a turn that may yet commit, and an operator's read must wait for that.
+        let is_spare = config.is_quorum(|peer| peer != owner) && !self.invocation.is_control();
         // A sweep must see polls that race with a working owner, and win.
         let is_forced = is_spare && run.contacts.is_untried() && run.cx.rare("read-skips-owner");
         if !is_forced && run.may_ask(owner, config.epoch) {
