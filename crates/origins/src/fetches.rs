@@ -2,6 +2,7 @@
 
 use crate::Origins;
 use crate::budget::Account;
+use crate::requests::Watch;
 use crate::walk::{Open, Walk};
 use selvedge_dataset::Cuts;
 use selvedge_mirror::{Errand, Fault, Note, Order, Report, Terms};
@@ -9,7 +10,7 @@ use selvedge_role::Resource;
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, Duration, Generation, RoleId};
 use std::collections::BTreeMap;
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Instant;
 use tokio::task::AbortHandle;
 
@@ -32,12 +33,19 @@ pub struct Board {
 struct Running {
     report: Report,
     polled: Instant,
-    task: Option<AbortHandle>,
+    task: Option<(AbortHandle, Arc<Watch>)>,
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.task.iter().for_each(AbortHandle::abort);
+        self.task.iter().for_each(|it| it.0.abort());
+    }
+}
+
+impl Running {
+    fn report(&self, order: &Order) -> Report {
+        let silence = self.task.as_ref().map(|it| it.1.silence());
+        self.report.beyond(order).after_silence(silence.unwrap_or_default())
     }
 }
 
@@ -51,15 +59,18 @@ impl Board {
     }
 }
 
-struct Line(Origins, Key);
+struct Line(Origins, Key, Order);
 
 impl Note for Line {
     fn note(&self, change: impl FnOnce(&mut Report)) {
         let board = &self.0.0.fetches;
         if let Some(it) = board.lock().get_mut(&self.1) {
+            let was_urgent = it.report.is_urgent(&self.2);
             change(&mut it.report);
+            if it.report.is_urgent(&self.2) != was_urgent || it.report.has_ended() {
+                board.news.notify_all();
+            }
         }
-        board.news.notify_all();
     }
 }
 
@@ -69,20 +80,21 @@ impl Fetches {
         Fetches { origins }
     }
 
-    fn begin(&self, key: Key, terms: Terms, order: Order) -> Result<AbortHandle, Fault> {
+    fn begin(&self, key: Key, terms: Terms, order: Order) -> Result<(AbortHandle, Arc<Watch>), Fault> {
         let (runtime, origins) = (self.origins.runtime()?, self.origins.clone());
-        let server = crate::Any::of(&terms.source, origins.requests()?)?;
-        let line = Line(origins.clone(), key);
+        let (requests, watch) = origins.requests()?.watched();
+        let server = crate::Any::of(&terms.source, requests)?;
+        let line = Line(origins.clone(), key, order);
         let fetch = async move {
             match origins.datasets().await {
                 Ok(datasets) => {
                     let origin = Walk(server, &Open::new(Account::new(&origins.0.budget)));
-                    order.run(&terms, &datasets, &origin, Cuts::STANDARD, &line).await;
+                    line.2.run(&terms, &datasets, &origin, Cuts::STANDARD, &line).await;
                 }
                 Err(fault) => line.note(|it| *it = Report::failed(fault)),
             }
         };
-        Ok(runtime.spawn(fetch).abort_handle())
+        Ok((runtime.spawn(fetch).abort_handle(), watch))
     }
 
     fn poll(&self, effect: &OutsideEffect, terms: &Terms, orders: &[Order]) -> Vec<Report> {
@@ -107,7 +119,7 @@ impl Fetches {
         };
         let waited = board.news.wait_timeout_while(running, POLL, is_calm);
         let (running, _) = waited.expect("nothing panics with it");
-        orders.iter().filter_map(|it| Some(running.get(&key(it))?.report.beyond(it))).collect()
+        orders.iter().filter_map(|it| Some(running.get(&key(it))?.report(it))).collect()
     }
 }
 
@@ -121,6 +133,11 @@ impl Resource for Fetches {
                     runtime.block_on(async {
                         changes.lay(&self.origins.datasets().await?, Cuts::STANDARD).await
                     })
+                }))
+            }
+            Errand::Survey(survey) => {
+                serde_json::to_vec(&self.origins.runtime().and_then(|runtime| {
+                    runtime.block_on(async { survey.take(&self.origins.datasets().await?).await })
                 }))
             }
         };

@@ -9,6 +9,7 @@ mod keys;
 mod page;
 mod requests;
 mod s3;
+mod silence;
 mod slices;
 mod walk;
 

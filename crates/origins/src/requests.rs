@@ -3,6 +3,7 @@
 use crate::addresses::{self, PublicNames};
 use crate::answer::{Answer, ending};
 use crate::budget::Budget;
+use crate::silence::{Owed, Silence};
 use futures_util::FutureExt;
 use percent_encoding::percent_decode_str;
 use reqwest::header::{ACCEPT_ENCODING, HeaderMap, LOCATION};
@@ -38,6 +39,18 @@ pub struct Host {
     queue: Arc<()>,
     may_resume: AtomicBool,
     quiet_until: Mutex<Instant>,
+    silence: Silence,
+}
+
+/// One fetch's requests, and the host of the last.
+pub struct Watch(Silence, Mutex<Option<Arc<Host>>>);
+
+impl Watch {
+    /// How long the origin has owed it an answer, or has owed one to those that it waits behind.
+    pub fn silence(&self) -> Duration {
+        let host = self.1.lock().expect("nothing panics with it");
+        self.0.span().or_else(|| host.as_ref()?.silence.span()).unwrap_or_default()
+    }
 }
 
 impl Hosts {
@@ -45,7 +58,8 @@ impl Hosts {
         let new = || {
             let [turns, bodies] = [REQUESTS, REQUESTS - 1].map(|it| Semaphore::new(it).into());
             let (queue, may_resume) = (Arc::default(), true.into());
-            Host { turns, bodies, queue, may_resume, quiet_until: Instant::now().into() }.into()
+            let (quiet_until, silence) = (Instant::now().into(), Silence::new());
+            Host { turns, bodies, queue, may_resume, quiet_until, silence }.into()
         };
         let mut all = self.0.lock().expect("nothing panics with it");
         if all.len() > HOSTS {
@@ -79,6 +93,7 @@ pub struct Requests {
     untrusting: Option<Arc<str>>,
     /// The bodies that one mirror may have under way.
     share: Option<Arc<Semaphore>>,
+    watch: Option<Arc<Watch>>,
     pub budget: Arc<Budget>,
 }
 
@@ -156,7 +171,7 @@ impl Requests {
             Err(error) => (builder().tls_certs_only([]).build(), Some(root_cause(error).into())),
         };
         let client = client.map_err(|it| Fault::new(root_cause(it)))?;
-        Ok(Requests { client, hosts, allows_private, untrusting, share: None, budget })
+        Ok(Requests { client, hosts, allows_private, untrusting, share: None, watch: None, budget })
     }
 
     /// Whether it has the system's certificates.
@@ -167,6 +182,12 @@ impl Requests {
     /// These leave one of a host's bodies to other mirrors.
     pub fn for_one_mirror(self) -> Requests {
         Requests { share: Some(Semaphore::new(REQUESTS - 2).into()), ..self }
+    }
+
+    /// These tell the watch when they are sent and answered.
+    pub fn watched(self) -> (Requests, Arc<Watch>) {
+        let watch = Arc::new(Watch(Silence::new(), Mutex::default()));
+        (Requests { watch: Some(watch.clone()), ..self }, watch)
     }
 
     /// Gives `None` if the origin says that there is nothing at `url`.
@@ -225,6 +246,9 @@ impl Requests {
             it.clone().acquire_owned().map(|it| it.expect("it is never closed"))
         };
         let (host, mut permits) = (self.hosts.of(url), Vec::new());
+        if let Some(watch) = &self.watch {
+            *watch.1.lock().expect("nothing panics with it") = Some(host.clone());
+        }
         if method == Method::GET {
             if let Some(share) = &self.share {
                 permits.push(take(share).await);
@@ -238,12 +262,15 @@ impl Requests {
         }
         let request = || self.client.request(method.clone(), url.clone()).headers(headers.clone());
         let send = || request().header(ACCEPT_ENCODING, "identity").send();
+        let silences = self.watch.iter().map(|it| &it.0).chain([&host.silence]);
+        let owed = Vec::from_iter(silences.map(Silence::on_sent));
         let response = match send().await {
             // A server may close an idle connection just as it is used again.
             Err(error) if !error.is_connect() && !error.is_timeout() => send().await,
             response => response,
         };
         let response = response.map_err(|it| Fault::new(root_cause(it)))?;
+        owed.into_iter().for_each(Owed::on_answered);
         Ok(Answer { response, turns: Turns { host, since: Instant::now(), _permits: permits } })
     }
 }

@@ -1,19 +1,29 @@
 //! What a mirror that fetches on a miss has its owner do.
 
-use crate::fetch::{Fetch, Got, Rigour, Stop, Taker, store};
-use crate::slice::{CHUNKS, Chunks, entry_at, shown};
+use crate::fetch::{Ban, Fetch, Got, Rigour, Stop, Taker, store};
+use crate::slice::{CHUNKS, Chunks, entry_at, is_default, shown};
 use crate::{Fault, Origin, Source, Validator};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
-use futures_util::future::try_join_all;
+use core::pin::pin;
+use futures_util::future::{Either, select, try_join_all};
 use futures_util::{StreamExt, stream};
 use percent_encoding::percent_decode_str;
 use selvedge_dataset::{Cuts, Datasets, Entry, Error, Fabric, Kind, Modified, Node, TreeBuilder};
+use selvedge_dataset::escape;
 use selvedge_role::{Foreign, stored};
-use selvedge_types::{Hash, PinId};
+use selvedge_types::{Duration, Hash, PinId};
 
 /// The most pieces in one report of a file, and in all. Readers get later ones once it is whole.
 const REPORTED: usize = 256;
 const STREAMED: usize = 1 << 16;
+
+/// An origin that leaves a check unanswered for this long counts as failing.
+pub(crate) const SILENCE: Duration = Duration::from_secs(2);
+/// It is then asked again this often, since it may be only that connection which hangs.
+const AGAIN: Duration = Duration::from_secs(1);
+
+/// How many files one [`Survey`] gives.
+const SURVEYED: usize = 256;
 
 /// What the resource [`FETCHES`](crate::FETCHES) is given.
 #[stored(closed, crate = selvedge_role)]
@@ -23,6 +33,8 @@ pub enum Errand {
     Poll(Terms, Vec<Order>),
     /// To answer with what [`Changes::lay`] gives.
     Lay(Changes),
+    /// To answer with what [`Survey::take`] gives.
+    Survey(Survey),
 }
 
 /// What all of a mirror's fetches go by.
@@ -50,6 +62,10 @@ impl Edition {
         (nanos > 0).then_some(Edition { mark, bytes })
     }
 
+    fn is_that_of(self, source: &Source, validator: &Validator) -> bool {
+        Edition::at(validator.time(source), validator.bytes.unwrap_or(self.bytes)) == Some(self)
+    }
+
     /// That of a file in the tree. If the origin gave no validator, only its bytes can tell.
     pub fn of(entry: &Entry) -> Option<Edition> {
         let Kind::File(file) = &entry.kind else { return None };
@@ -58,7 +74,7 @@ impl Edition {
     }
 }
 
-/// One file to fetch.
+/// One file to check or to fetch.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, Debug)]
 pub struct Order {
@@ -66,9 +82,12 @@ pub struct Order {
     pub id: u64,
     /// As in a URL.
     pub(crate) path: String,
-    pub(crate) pin: PinId,
+    /// With none it only checks.
+    pub(crate) pin: Option<PinId>,
     /// What the dataset has there.
     pub(crate) had: Option<Edition>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) ban: Option<Ban>,
     /// What the role has heard is coming, and of how many pieces.
     pub(crate) coming: Option<Edition>,
     pub(crate) pieces: usize,
@@ -86,6 +105,14 @@ pub struct Report {
     /// So many bytes are known to be of that edition.
     pub(crate) confirmed: u64,
     pub(crate) stored_bytes: u64,
+    /// What has come from the origin, also for a second time.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) read_bytes: u64,
+    /// Whether the origin has owed an answer for long.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) is_silent: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) ban: Option<Ban>,
     pub(crate) ending: Option<Ending>,
 }
 
@@ -97,7 +124,12 @@ pub(crate) enum Ending {
     Absent,
     Folder,
     Banned,
+    /// The origin has failed.
     Failed(Fault),
+    /// A check has not found the dataset's file.
+    Differs,
+    /// The origin's file could not be kept.
+    Refused(Fault),
 }
 
 impl Report {
@@ -106,9 +138,19 @@ impl Report {
         Report { ending: Some(Ending::Failed(fault)), ..Report::default() }
     }
 
+    /// Whether nothing more will come of it.
+    pub fn has_ended(&self) -> bool {
+        self.ending.is_some()
+    }
+
     /// Whether readers wait for what it says beyond `order`.
     pub fn is_urgent(&self, order: &Order) -> bool {
-        self.ending.is_some() || self.coming.is_some() && self.coming != order.coming
+        self.has_ended() || self.coming.is_some() && self.coming != order.coming
+    }
+
+    /// The same, where the origin has owed an answer for this long.
+    pub fn after_silence(self, span: Duration) -> Report {
+        Report { is_silent: span >= SILENCE, ..self }
     }
 
     /// What it says beyond `order`. One edition is always cut alike, whichever owner reads it.
@@ -130,6 +172,7 @@ struct Missed<'a, N> {
     terms: &'a Terms,
     path: &'a [u8],
     had: Option<Edition>,
+    ban: Option<Ban>,
     /// What a look has said just before.
     seen: Option<Validator>,
     cuts: Cuts,
@@ -138,9 +181,15 @@ struct Missed<'a, N> {
 
 impl<N: Note> Taker for Missed<'_, N> {
     fn has(&self, validator: &Validator) -> bool {
-        let time = validator.time(&self.terms.source);
-        self.had
-            .is_some_and(|it| Edition::at(time, validator.bytes.unwrap_or(it.bytes)) == Some(it))
+        self.had.is_some_and(|it| it.is_that_of(&self.terms.source, validator))
+    }
+
+    fn ban(&self) -> Option<Ban> {
+        self.ban
+    }
+
+    fn on_read(&self, bytes: u64) {
+        self.report.note(|it| it.read_bytes += bytes);
     }
 
     fn admit(&self, bytes: u64, _: bool) -> Result<(), Stop> {
@@ -186,8 +235,16 @@ impl Order {
     ) {
         let (path, source) = (&Vec::from_iter(percent_decode_str(&self.path)), &terms.source);
         let fetch = async {
+            let Some(pin) = self.pin else {
+                let is_same = |it| self.had.is_some_and(|had| had.is_that_of(source, &it));
+                return match ask(datasets, origin, path).await.map(|it| it.is_some_and(is_same)) {
+                    Ok(true) => Ok(Ending::Same),
+                    Ok(false) | Err(Fault { is_folder: true, .. }) => Ok(Ending::Differs),
+                    Err(fault) => Err(fault.into()),
+                };
+            };
             let seen = origin.look(path).await.ok().flatten();
-            let missed = Missed { terms, path, had: self.had, seen, cuts, report };
+            let missed = Missed { terms, path, had: self.had, ban: self.ban, seen, cuts, report };
             if let Some(seen) = &missed.seen {
                 if missed.has(seen) {
                     return Ok(Ending::Same);
@@ -197,13 +254,16 @@ impl Order {
                     datasets.0.sleep(crate::job::SETTLING).await;
                 }
             }
-            let (pin, window, rigour) = (self.pin, CHUNKS / 4, Rigour::Alone);
+            let (window, rigour) = (CHUNKS / 4, Rigour::Alone);
             let had = self.had.map(|it| it.mark);
             let fetch = Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had };
             Ok(match fetch.run(&missed).await? {
                 Got::Same => Ending::Same,
                 Got::Absent => Ending::Absent,
-                Got::Banned => Ending::Banned,
+                Got::Banned(ban) => {
+                    report.note(|it| it.ban = ban);
+                    Ending::Banned
+                }
                 Got::File(validator, file, rest) => {
                     let stored = |hash, bytes, is_piece| missed.on_stored(hash, bytes, is_piece);
                     store(datasets, pin, stream::iter(rest).map(Ok).boxed(), window, &stored)
@@ -215,10 +275,64 @@ impl Order {
         };
         let ending = fetch.await.unwrap_or_else(|stop| match stop {
             Stop::Origin(fault) if fault.is_folder => Ending::Folder,
-            Stop::Origin(fault) | Stop::Excess(fault) => Ending::Failed(fault),
-            Stop::Fabric(error) => Ending::Failed(error.into()),
+            Stop::Origin(fault) => Ending::Failed(fault),
+            Stop::Excess(fault) => Ending::Refused(fault),
+            Stop::Fabric(error) => Ending::Refused(error.into()),
         });
         report.note(|it| it.ending = Some(ending));
+    }
+}
+
+/// What the origin says of a file, by whichever request it answers first.
+async fn ask<S: Fabric>(
+    datasets: &Datasets<S>,
+    origin: &impl Origin,
+    path: &[u8],
+) -> Result<Option<Validator>, Fault> {
+    let once = || async {
+        match origin.look(path).await {
+            Err(_) => Ok(origin.read(path).await?.map(|it| it.0)),
+            seen => seen,
+        }
+    };
+    let again = async {
+        datasets.0.sleep(SILENCE).await;
+        loop {
+            let pause = pin!(datasets.0.sleep(AGAIN));
+            if let Either::Left((seen, _)) = select(pin!(once()), pause).await {
+                break seen;
+            }
+        }
+    };
+    select(pin!(once()), pin!(again)).await.factor_first().0
+}
+
+/// A look at the files of a tree that follow a path. Paths are as in a URL.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub(crate) root: Node,
+    pub(crate) after: String,
+}
+
+impl Survey {
+    /// Gives the next few, or none at the tree's end.
+    pub async fn take<S: Fabric>(
+        &self,
+        datasets: &Datasets<S>,
+    ) -> Result<Vec<(String, Edition)>, Fault> {
+        let (mut walk, mut files, mut bytes) = (datasets.walk(self.root), Vec::new(), 0);
+        walk.seek(&Vec::from_iter(percent_decode_str(&self.after).chain([0])));
+        while files.len() < SURVEYED
+            && bytes < SURVEYED * 256
+            && let Some((path, entry)) = walk.next().await?
+        {
+            if let Some(edition) = Edition::of(&entry) {
+                bytes += path.len();
+                files.push((escape(&path), edition));
+            }
+        }
+        Ok(files)
     }
 }
 

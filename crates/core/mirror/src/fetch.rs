@@ -11,7 +11,8 @@ use core::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use futures_util::future::select;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use selvedge_dataset::{Chunk, Cuts, Datasets, Error, Fabric, File, FileBuilder, Kind};
-use selvedge_dataset::{Sink, Store};
+use selvedge_dataset::{Modified, Sink, Store};
+use selvedge_role::stored;
 use selvedge_types::file::overlap;
 use selvedge_types::{Bytes, Duration, Hash, PinId};
 
@@ -74,10 +75,58 @@ impl Sink for Cutting {
     }
 }
 
+/// What an origin has said of a file that is taken down, so that it is not stored again.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Ban {
+    /// The start of its path's hash.
+    path: u64,
+    time: (i64, u32),
+    bytes: Option<u64>,
+}
+
+impl Ban {
+    /// How many a whole mirror remembers.
+    pub const MOST: usize = 1024;
+
+    fn mark(path: &[u8]) -> u64 {
+        u64::from_le_bytes(*Hash::of(path).0.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// A `time` with no fraction stands for no validator.
+    pub fn of(path: &[u8], time: Modified, bytes: Option<u64>) -> Option<Ban> {
+        let time = (time.seconds, time.nanos);
+        (time.1 > 0).then(|| Ban { path: Ban::mark(path), time, bytes })
+    }
+
+    pub fn among(all: &[Ban], path: &[u8]) -> Option<Ban> {
+        let path = all.first().map(|_| Ban::mark(path))?;
+        all.iter().find(|it| it.path == path).copied()
+    }
+
+    /// Puts it last, in place of any other of its path.
+    pub fn join(self, all: &mut Vec<Ban>) {
+        all.retain(|it| it.path != self.path);
+        all.push(self);
+        all.drain(..all.len().saturating_sub(Ban::MOST));
+    }
+
+    pub fn covers(&self, source: &Source, validator: &Validator) -> bool {
+        let Modified { seconds, nanos } = validator.time(source);
+        self.time == (seconds, nanos) && self.bytes.zip(validator.bytes).is_none_or(|(a, b)| a == b)
+    }
+}
+
 /// Whoever wants the file.
 pub(crate) trait Taker: Sync {
     /// Whether it has the file of this validator.
     fn has(&self, validator: &Validator) -> bool;
+
+    /// What it knows to be taken down at this path.
+    fn ban(&self) -> Option<Ban>;
+
+    /// Hears that so many more bytes have come.
+    fn on_read(&self, _bytes: u64) {}
 
     /// Refuses a file that has at least this size. `is_stated` if the origin has said so in advance.
     fn admit(&self, bytes: u64, is_stated: bool) -> Result<(), Stop>;
@@ -97,7 +146,8 @@ pub(crate) trait Taker: Sync {
 pub(crate) enum Got {
     Same,
     Absent,
-    Banned,
+    /// The file is taken down, or one of its chunks is.
+    Banned(Option<Ban>),
     /// With its last chunks, which have yet to be [stored](store).
     File(Validator, File, Vec<Cut>),
 }
@@ -144,11 +194,18 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
             };
             if taker.has(&validator) {
                 return Ok(Got::Same);
+            } else if taker.ban().is_some_and(|it| it.covers(self.source, &validator)) {
+                return Ok(Got::Banned(taker.ban()));
             }
+            let banned =
+                |it: &Validator| Got::Banned(Ban::of(self.path, it.time(self.source), it.bytes));
             validator.bytes.map_or(Ok(()), |it| taker.admit(it, true))?;
             let streams = taker.streams(&validator);
-            let (file, rest) = self.take(&validator, body, streams, taker).await?;
-            let validator = match self.judge(&validator, &file, streams).await? {
+            let (file, rest) = match self.take(&validator, body, streams, taker).await {
+                Err(Stop::Fabric(error)) if error.is_takedown() => return Ok(banned(&validator)),
+                taken => taken?,
+            };
+            let validator = match self.judge(&validator, &file, streams, taker).await? {
                 Some(validator) => validator,
                 None if streams => break,
                 None if tries == TRIES && self.is_whole_alone(&validator, &file) => {
@@ -156,8 +213,9 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
                 }
                 None => continue,
             };
-            let is_banned = self.datasets.0.is_banned(file.ban()).await?;
-            return Ok(if is_banned { Got::Banned } else { Got::File(validator, file, rest) });
+            let is_banned = rest.iter().any(|it| self.datasets.0.knows_ban(&it.hash))
+                || self.datasets.0.is_banned(file.ban()).await?;
+            return Ok(if is_banned { banned(&validator) } else { Got::File(validator, file, rest) });
         }
         let cause = "changed at the origin while it was read, or came cut short";
         Err(Fault::new(format!("{} {cause}", shown(self.path))).into())
@@ -177,6 +235,7 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
                 let (bytes, mut cut) = (bytes?, Cutting::default());
                 let size = read.fetch_add(bytes.len() as u64, Relaxed) + bytes.len() as u64;
                 taker.admit(size, validator.bytes.is_some_and(|it| size <= it))?;
+                taker.on_read(bytes.len() as u64);
                 file.write(&bytes, &mut cut)?;
                 Ok::<_, Stop>(stream::iter(cut.0).map(Ok))
             });
@@ -221,6 +280,7 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
         first: &Validator,
         file: &File,
         streams: bool,
+        taker: &impl Taker,
     ) -> Result<Option<Validator>, Fault> {
         let has_size = |it: &Validator| it.bytes == Some(file.bytes());
         let agrees = |now: &Validator| !now.is_fresh && now.agrees(self.source, first);
@@ -243,6 +303,7 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
         {
             hasher.update(&bytes[..(file.bytes() - read).min(bytes.len() as u64) as usize]);
             read += bytes.len() as u64;
+            taker.on_read(bytes.len() as u64);
         }
         drop(body);
         if *hasher.finalize().as_bytes() != file.hash().0 {

@@ -4,6 +4,7 @@
 //! as the tree has it both before that pass began and when the pass came to it. So the origin had
 //! that tree when the pass began, unless a file came and went between two looks.
 
+use crate::fetch::Ban;
 use crate::{Fault, Plan, Slice, Sliced};
 use alloc::{boxed::Box, format, string::String};
 use selvedge_dataset::catalog::{Commit, Draft};
@@ -13,6 +14,9 @@ use selvedge_types::Duration;
 
 /// After so many passes in a row that found changes, the origin is reported as restless.
 const PASSES: u32 = 8;
+
+/// A job that has stored twice its tree ends then, or sooner if that is more than this.
+const WASTED_BYTES: u64 = 1 << 30;
 
 /// How long a [fresh](crate::Validator::is_fresh) file takes to be so no longer.
 pub(crate) const SETTLING: Duration = Duration::from_secs(2);
@@ -48,6 +52,9 @@ pub(crate) struct Job {
     /// How much of its stored bytes the slice that is under way has reported.
     #[serde(default)]
     reported: u64,
+    /// About how much room its chunks take, those of files that it has replaced included.
+    #[serde(default)]
+    new_bytes: u64,
 }
 
 /// What follows a slice.
@@ -86,7 +93,7 @@ impl Job {
     /// With `is_afresh` it takes nothing over from the `base`.
     pub fn new(draft: Draft, base: Option<Node>, is_afresh: bool) -> Job {
         let root = base.filter(|_| !is_afresh);
-        let (after, changed, has_fresh, oldest, progress, reported) = Default::default();
+        let (after, changed, has_fresh, oldest, progress, reported, new_bytes) = Default::default();
         Job {
             draft,
             base,
@@ -98,6 +105,7 @@ impl Job {
             oldest,
             progress,
             reported,
+            new_bytes,
         }
     }
 
@@ -106,7 +114,20 @@ impl Job {
         self.root.is_some() && self.root != self.base
     }
 
-    pub fn slice(&self, plan: &Plan, epoch: u64, may_shrink: bool) -> Slice {
+    /// Whether the origin has changed in so many passes that another is no progress.
+    pub fn is_restless(&self) -> bool {
+        self.progress.passes >= PASSES
+    }
+
+    /// Where its pass is, for people.
+    pub fn place(&self) -> String {
+        match self.after.as_str() {
+            "" => "at its start".into(),
+            after => format!("after {after:.300}"),
+        }
+    }
+
+    pub fn slice(&self, plan: &Plan, epoch: u64, may_shrink: bool, banned: &[Ban]) -> Slice {
         let (source, after) = (plan.source.clone(), self.after.clone());
         Slice {
             source,
@@ -117,6 +138,7 @@ impl Job {
             epoch,
             quota: self.draft.quota,
             may_shrink,
+            banned: banned.into(),
         }
     }
 
@@ -131,22 +153,44 @@ impl Job {
     pub fn take(&mut self, plan: &Plan, sliced: Sliced, may_shrink: bool) -> Next {
         self.progress.compared += sliced.compared;
         self.progress.fetched += sliced.fetched;
+        self.new_bytes += sliced.new_bytes;
         self.before = sliced.root.filter(|_| self.before == self.root && sliced.changed.is_none());
         self.changed = sliced.changed.or(self.changed.take());
         self.root = sliced.root;
         self.has_fresh |= sliced.has_fresh;
         self.oldest = self.oldest.into_iter().chain(sliced.oldest).min();
         self.after = sliced.after.clone().unwrap_or_default();
-        match sliced.fault {
+        let quota = self.draft.quota;
+        let next = match sliced.fault {
             Some(fault) if let Some(ruin) = sliced.ruin => Next::GiveUp(fault, ruin),
             Some(fault) => Next::Retry(fault, sliced.compared > 0),
             None if sliced.after.is_some() => Next::Slice(Duration::ZERO),
             None => self.end_pass(plan, may_shrink),
+        };
+        // Half is for the tree, and half for files that have changed, or that it has twice.
+        if !matches!(next, Next::Slice(_) | Next::Retry(..)) || quota == 0 || self.new_bytes / 2 <= quota {
+            return next;
         }
+        let why = match next {
+            Next::Retry(fault, _) => fault.cause,
+            _ if self.progress.passes > 1 => self.unrest(),
+            _ => "raise the quota".into(),
+        };
+        let cause = format!("the run has stored over twice the quota of {quota} bytes; {why}");
+        Next::GiveUp(Fault::new(cause), Ruin::Refused)
     }
 
     pub fn begin_pass(&mut self) {
         (self.before, self.after, self.progress.compared) = (self.root, String::new(), 0);
+    }
+
+    fn unrest(&self) -> String {
+        format!(
+            "the origin has not stood still for one pass in {}, and last changed {}; to take each file \
+             as it comes, add the mirror with --allow-drift",
+            self.progress.passes,
+            self.changed.as_deref().unwrap_or_default()
+        )
     }
 
     fn end_pass(&mut self, plan: &Plan, may_shrink: bool) -> Next {
@@ -155,16 +199,16 @@ impl Job {
         self.progress.passes += 1;
         self.begin_pass();
         if !is_steady && !plan.allows_drift {
-            if self.progress.passes < PASSES {
-                return Next::Slice(SETTLING * has_fresh.into());
-            }
-            let cause = format!(
-                "the origin has not stood still for one pass in {}, and last changed {}; to take each file \
-                 as it comes, add the mirror with --allow-drift",
-                self.progress.passes,
-                self.changed.as_deref().unwrap_or_default()
-            );
-            return Next::Retry(Fault::new(cause), false);
+            // Nothing that it has replaced is freed while its draft is open.
+            let tree = self.root.map_or(0, |it| it.totals.bytes);
+            let is_large = self.progress.passes > 1 && self.new_bytes > WASTED_BYTES;
+            return if self.new_bytes / 2 > tree && (is_large || self.is_restless()) {
+                Next::GiveUp(Fault::new(self.unrest()), Ruin::Refused)
+            } else if self.is_restless() {
+                Next::Retry(Fault::new(self.unrest()), false)
+            } else {
+                Next::Slice(SETTLING * has_fresh.into())
+            };
         }
         let Some(root) = self.root.filter(|it| it.totals.files > 0) else {
             return Next::GiveUp(Fault::new("the origin lists no file"), Ruin::Refused);

@@ -8,7 +8,7 @@
 //! | `job` | What follows a slice: another, a commit, or a refusal |
 //! | `role` | The role that keeps a mirror's schedule and progress, and commits |
 //! | `stock` | What that role keeps if it fetches only what readers miss |
-//! | `errand` | Fetching one such file, and laying some over the tree |
+//! | `errand` | Checking or fetching one such file, and laying some over the tree |
 //! | `reader` | Reading one while it comes |
 //! | `index` | The role that has the mirrors' names |
 //!
@@ -28,11 +28,11 @@ mod role;
 mod slice;
 mod stock;
 
-pub use errand::{Changes, Edition, Errand, Note, Order, Report, Terms};
+pub use errand::{Changes, Edition, Errand, Note, Order, Report, Survey, Terms};
 pub use index::{Index, IndexRef};
 pub use job::Progress;
 pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
-pub use reader::{Found, Reader, is_partial, reopen};
+pub use reader::{Found, Reader, Until, is_partial, reopen};
 pub use role::{Mirror, MirrorRef, Plan, Status};
 pub use slice::{Meter, Slice, Sliced};
 pub use stock::{Held, Standing, Stretch};

@@ -20,6 +20,13 @@ pub struct Source {
     pub keys: Option<Keys>,
 }
 
+impl Source {
+    /// It is the same for two that differ only in how they ask.
+    pub(crate) fn place(&self) -> Hash {
+        Hash::of([&self.url, self.endpoint.as_deref().unwrap_or("")].join("\n").as_bytes())
+    }
+}
+
 /// What requests to S3 are signed with.
 #[stored(closed, crate = selvedge_role)]
 #[derive(Clone, PartialEq, Eq)]

@@ -2,9 +2,11 @@
 //!
 //! **A read gets its last byte only once all of its bytes are known to be of one edition.** At the end
 //! of a file, that is when the dataset has it.
+//!
+//! **A copy that is due for a check is given only if the origin has failed or been silent since the read began.**
 
-use crate::errand::Edition;
-use crate::stock::{Stretch, Word};
+use crate::errand::{Edition, SILENCE};
+use crate::stock::{Standing, Stretch, Word};
 use crate::{Fault, Mirror, Status};
 use alloc::{format, string::String, vec::Vec};
 use core::ops::Range;
@@ -18,12 +20,17 @@ use selvedge_types::{Bytes, Duration};
 /// The wait between two looks at a fetch grows from the first of these up to the second.
 const SOONEST: Duration = Duration::from_millis(10);
 const LATEST: Duration = Duration::from_millis(200);
-/// A reader waits so long for the origin to confirm the dataset's copy.
+/// After this long a reader makes sure that the catalog is there.
 const CHECK: Duration = Duration::from_secs(2);
+/// A read is refused within 10 s if its fetch does not move.
+const STILL: Duration = Duration::from_secs(9);
+/// A reader that asks again hears of a fetch's progress after this long.
+const PROGRESS: Duration = Duration::from_secs(4);
 /// How often a reader asks for a file that keeps making room for others.
-const WISHES: u32 = 4;
+const WISHES: u32 = 6;
 /// S3's limit on a key.
 const PATH_BYTES: usize = 1024;
+
 
 /// A reader of one path. `role` calls the mirror's role, which takes only peers and the admin.
 #[derive(Clone)]
@@ -46,8 +53,21 @@ pub enum Found {
     Folder,
     /// The origin says that there is none.
     Absent,
-    /// The origin has given no answer, and the dataset has no copy.
+    /// It could not be fetched, and the dataset has no copy that will do.
     Failed(Fault),
+    /// It is still being fetched, or waits behind others that are. They have read this much in all.
+    Waiting(u64),
+}
+
+/// How long a reader waits for a file that is on its way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Until {
+    /// Until its first bytes can be read.
+    Coming,
+    /// Until it is whole.
+    Whole,
+    /// The same, but it asks again after [`Found::Waiting`].
+    Progress,
 }
 
 async fn fetches_on_miss(role: &impl Fabric, name: &str) -> Result<bool> {
@@ -106,6 +126,48 @@ fn busy(cause: &str) -> Error {
     Failure::Refused { cause: cause.into(), retry_after: Duration::from_secs(1) }.into()
 }
 
+fn found((dataset, entry): (Dataset, Entry)) -> Found {
+    match entry.kind {
+        Kind::Folder(_) => Found::Folder,
+        _ => Found::Kept(dataset, entry),
+    }
+}
+
+impl Standing {
+    /// The answer, if it has one, for a read that began at the standing `first` and has `waited`.
+    fn verdict(
+        &self,
+        first: &Standing,
+        kept: &Option<(Dataset, Entry)>,
+        waited: Duration,
+    ) -> Option<Result<Found>> {
+        let is_valid = !self.is_due || self.number > first.number && self.asked > first.doubted;
+        let had = kept.as_ref().and_then(|it| Edition::of(&it.1));
+        let copy = kept.as_ref().filter(|_| had.is_none() || !self.is_foreign);
+        let has_failed = match &self.word {
+            Word::Failed(it) => self.asked > first.last || it.retry_after_ms > 0 && !self.is_due,
+            _ => false,
+        };
+        if let Some(copy) = copy.filter(|_| has_failed || self.is_silent && waited >= SILENCE) {
+            return Some(Ok(found(copy.clone())));
+        }
+        Some(Ok(match (&self.word, kept) {
+            _ if !is_valid => return None,
+            (Word::Failed(_), _) if copy.is_some() => return None,
+            (Word::Refused(_), Some(_)) if had.is_none() => Found::Folder,
+            (Word::Failed(fault) | Word::Refused(fault), _) => Found::Failed(fault.clone()),
+            _ if self.held != had => return None,
+            (_, Some(kept)) => found(kept.clone()),
+            (Word::Answered, None) => return None,
+            (Word::Absent, None) => Found::Absent,
+            (Word::Folder, None) => Found::Folder,
+            (Word::Banned, None) => {
+                return Some(Err(Failure::Gone("the file has been taken down".into()).into()));
+            }
+        }))
+    }
+}
+
 impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
     /// The file or folder that the latest version has there.
     pub async fn kept(&self) -> Result<Option<(Dataset, Entry)>> {
@@ -128,21 +190,18 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
     }
 
     /// Has the file fetched or checked if that is due, and gives `None` if there is no such mirror.
-    /// `kept` is the file or folder that the dataset has. Unless it `streams`, it waits until the file is whole.
+    /// `kept` is the file or folder that the dataset has.
     pub async fn open(
         &self,
         mut kept: Option<(Dataset, Entry)>,
-        streams: bool,
+        until: Until,
     ) -> Result<Option<Found>> {
         let is_legal =
             self.path.len() <= PATH_BYTES && crate::slice::check_names(&self.path).is_ok();
         let (mirror, path) =
             (Mirror::at(&self.name), escape(if is_legal { &self.path } else { b"" }));
         let (mut first, mut read_at, mut wishes, mut waited) = (None, None, 0, Duration::ZERO);
-        let found = |(dataset, entry): (_, Entry)| match entry.kind {
-            Kind::Folder(_) => Found::Folder,
-            _ => Found::Kept(dataset, entry),
-        };
+        let (mut progress, mut moved_at) = (None, Duration::ZERO);
         loop {
             let standing = match self.role.call(mirror.standing(path.clone())).await {
                 Ok(Some(_)) if !is_legal => {
@@ -152,49 +211,36 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 }
                 Ok(Some(standing)) => standing,
                 Ok(None) | Err(Error::Fabric(Failure::NoSuchKind(_))) => return Ok(None),
-                Err(error) => return kept.map(|it| Some(found(it))).ok_or(error),
+                // A whole mirror's files need no check.
+                Err(_) if kept.as_ref().is_some_and(|it| !it.0.version.is_partial) => {
+                    return Ok(kept.map(found));
+                }
+                Err(error) => return Err(error),
             };
+            let first = first.get_or_insert_with(|| standing.clone());
             let had = kept.as_ref().and_then(|it| Edition::of(&it.1));
-            let has_ended = *first.get_or_insert(standing.number) < standing.number;
-            let has_failed = matches!(standing.word, Word::Failed(_));
-            if let Some(coming) = standing.coming.filter(|_| streams) {
+            if let Some(coming) = standing.coming.filter(|_| until == Until::Coming) {
                 return Ok(Some(Found::Coming(coming)));
             } else if standing.held != had && read_at != Some(standing.number) {
                 (kept, read_at) = (self.kept().await?, Some(standing.number));
-            } else if (has_ended || !standing.is_due)
-                && (standing.held == had || has_failed)
-                && (kept.is_some() || standing.word != Word::Answered)
-            {
-                return Ok(Some(match (kept, standing.word) {
-                    (Some(kept), _) => found(kept),
-                    (None, Word::Absent) => Found::Absent,
-                    (None, Word::Folder) => Found::Folder,
-                    (None, Word::Answered) => unreachable!("such a file is fetched"),
-                    (None, Word::Failed(fault)) => Found::Failed(fault),
-                    (None, Word::Banned) => {
-                        Err(Failure::Gone("the file has been taken down".into()))?
-                    }
-                }));
-            } else if standing.is_fetching {
-                let is_late = standing.coming.is_none() && (has_failed || waited >= CHECK);
-                if let Some(kept) = kept.take_if(|_| is_late) {
-                    return Ok(Some(found(kept)));
+            } else if let Some(verdict) = standing.verdict(first, &kept, waited) {
+                return verdict.map(Some);
+            } else if standing.is_fetching || standing.is_silent && had.is_some() {
+                if standing.progress.is_none() || standing.progress != progress {
+                    (progress, moved_at) = (standing.progress, waited);
                 }
-                match self.wait(waited).await {
-                    Ok(span) => waited += span,
-                    Err(error) => return kept.map(|it| Some(found(it))).ok_or(error),
+                let has_moved = standing.read_bytes != first.read_bytes || progress.is_none();
+                if until == Until::Progress && waited >= PROGRESS && has_moved {
+                    return Ok(Some(Found::Waiting(standing.read_bytes)));
+                } else if waited - moved_at >= STILL {
+                    return Err(busy("the mirror's fetch of that file is not moving just now"));
                 }
+                waited += self.wait(waited).await?;
             } else {
                 wishes += 1;
-                let wished = match wishes {
-                    ..=WISHES => {
-                        self.role.call(mirror.want(path.clone(), had, standing.number)).await
-                    }
-                    _ => Ok(false),
-                };
-                if wished != Ok(true) {
-                    let error = busy("the mirror has too much to fetch just now");
-                    return kept.map(|it| Some(found(it))).ok_or(error);
+                let wish = mirror.want(path.clone(), had, standing.number);
+                if wishes > WISHES || self.role.call(wish).await != Ok(true) {
+                    return Err(busy("the mirror has too much to fetch just now"));
                 }
             }
         }
@@ -256,7 +302,7 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 }
             } else {
                 let changed = "the file has changed at the origin, or its mirror has";
-                match self.open(None, true).await? {
+                match self.open(None, Until::Coming).await? {
                     Some(Found::Coming(it)) if it == edition => {}
                     Some(Found::Kept(_, ref entry @ Entry { kind: Kind::File(ref file), .. }))
                         if Edition::of(entry) == Some(edition) =>

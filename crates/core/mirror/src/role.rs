@@ -1,10 +1,11 @@
 //! The role that keeps one mirror's schedule and progress. Its name is the dataset's.
 
+use crate::fetch::Ban;
 use crate::job::{Job, Next, Ruin};
 use crate::stock::{self, Held, Standing, Stock, Stretch};
 use crate::{Edition, Fault, Index, Progress, RESOURCE, Slice, Sliced, Source};
 use alloc::string::{String, ToString};
-use alloc::{boxed::Box, format};
+use alloc::{boxed::Box, format, vec::Vec};
 use selvedge_dataset::catalog::{Commit, Draft, LEASE, Mirroring};
 use selvedge_dataset::{Catalog, Node, Settings};
 use selvedge_role::{Call, Caller, Context, Error, Flow, Result, ensure, role, stored};
@@ -21,7 +22,7 @@ const LAST_RETRY_MS: u64 = 3_600_000;
 const PATIENCE_MS: u64 = 24 * 3_600_000;
 /// After so many holes one job fetches everything again, which mends what the fabric has lost.
 const AFRESH: u32 = 2;
-/// A mirror is stale once it has missed two periods and this much.
+/// A mirror is stale once it has missed two periods and this much, unless its run has moved within this.
 const SLACK_MS: u64 = 60_000;
 
 /// What a mirror is to do.
@@ -106,6 +107,12 @@ pub struct Mirror {
     pub(crate) faults: u32,
     /// When it last got further.
     moved_ms: u64,
+    /// When that was, or its slice last stored something.
+    #[serde(default)]
+    active_ms: u64,
+    /// The origin's files that are taken down.
+    #[serde(default)]
+    banned: Vec<Ban>,
     added_ms: u64,
     pub(crate) begun: u64,
     pub(crate) succeeded: u64,
@@ -209,14 +216,21 @@ impl Mirror {
     /// Gives the commit that is due, if one is.
     fn on_sliced(&mut self, cx: &mut Context, sliced: Sliced) -> Option<Commit> {
         let (job, plan) = self.job.as_mut().zip(self.plan.as_ref())?;
-        if let Some(pause) = job.count(&sliced) {
+        let stored = job.progress.stored_bytes;
+        let pause = job.count(&sliced);
+        if job.progress.stored_bytes > stored || sliced.compared > 0 {
+            self.active_ms = cx.now_ms();
+        }
+        if let Some(pause) = pause {
             self.go_on(cx, pause);
             return None;
         }
+        sliced.banned.iter().for_each(|it| it.join(&mut self.banned));
         let passes = job.progress.passes;
         let next = job.take(plan, sliced, self.may_shrink);
         let has_passed = job.progress.passes > passes;
-        if matches!(next, Next::Slice(_) | Next::Commit(_) | Next::Retry(_, true)) {
+        let is_further = matches!(next, Next::Slice(_) | Next::Retry(_, true)) && !job.is_restless();
+        if is_further || matches!(next, Next::Commit(_)) {
             (self.faults, self.moved_ms) = (0, cx.now_ms());
         }
         let wait = match next {
@@ -257,17 +271,19 @@ impl Mirror {
                 self.job = None;
                 self.drop_job(cx);
                 self.note_success(cx, number, self.begun);
+                self.stock.on_whole_tree();
                 self.holes = 0;
                 self.may_shrink &= self.is_asked;
                 self.until_next_run(cx)
             }
             Err(error) => {
                 let error = selvedge_dataset::Error::from(error);
-                self.give_up(
-                    cx,
-                    Fault::new(error.to_string()),
-                    Ruin::of(&error).unwrap_or(Ruin::Refused),
-                )
+                let fault = Fault::new(error.to_string());
+                match Ruin::of(&error) {
+                    // The order that has fenced it is on its way here, and decides about its work.
+                    _ if error.is_fenced() => self.on_fault(cx, fault),
+                    ruin => self.give_up(cx, fault, ruin.unwrap_or(Ruin::Refused)),
+                }
             }
         };
         self.go_on(cx, wait);
@@ -278,7 +294,7 @@ impl Mirror {
             _ if self.fetches_on_miss() => return Ok((Step::Nothing, 0)),
             (Some(_), None) if !self.is_stepping => Step::Begin,
             (Some(plan), Some(job)) if !self.is_stepping => {
-                Step::Slice(job.slice(plan, self.epoch, self.may_shrink).into())
+                Step::Slice(job.slice(plan, self.epoch, self.may_shrink, &self.banned).into())
             }
             _ => return Ok((Step::Nothing, 0)),
         };
@@ -314,6 +330,7 @@ async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
             me.job = Some(Job::new(draft, base, me.holes == AFRESH));
             (me.began_ms, me.moved_ms, me.begun, me.is_asked) =
                 (cx.now_ms(), cx.now_ms(), me.begun + 1, false);
+            me.active_ms = cx.now_ms();
             me.go_on(cx, Duration::ZERO);
         }
         Ok(())
@@ -330,6 +347,9 @@ async fn slice(flow: Flow<'_, Mirror>, slice: Slice, epoch: u64) -> Result {
     flow.step_with("committed", (committed, epoch), |me, cx, (committed, epoch)| {
         if me.epoch == epoch {
             me.on_committed(cx, committed);
+        } else if committed.is_ok() {
+            // An order has kept the job, whose draft is now spent.
+            me.drop_job(cx);
         }
         Ok(())
     })
@@ -355,8 +375,9 @@ impl Mirror {
         let generation = tell_catalog(flow, Mirroring::Add(plan.settings)).await?;
         flow.step_with("set", (plan, generation), |me, cx, (plan, generation)| {
             me.generation = Some(generation);
-            let place = |it: &Plan| (it.source.url.clone(), it.source.endpoint.clone());
-            if me.plan.as_ref().map(place) != Some(place(&plan)) {
+            let former = me.plan.as_ref().map(|it| &it.source);
+            me.stock.turn_to(&plan.source, former);
+            if former.map(Source::place) != Some(plan.source.place()) {
                 me.drop_job(cx);
                 (me.added_ms, me.quiet_ms, me.success, me.error) = (cx.now_ms(), 0, None, None);
             }
@@ -365,7 +386,10 @@ impl Mirror {
             }
             me.stock.reset(cx)?;
             // The pass under way has gone by other rules, and a removal may have come in between.
-            me.job.iter_mut().for_each(Job::begin_pass);
+            if let Some(job) = &mut me.job {
+                job.begin_pass();
+                job.draft.quota = plan.settings.quota.unwrap_or(job.draft.quota);
+            }
             (me.epoch, me.begun) = (me.epoch + 1, me.begun + 1);
             cx.send(Index::of_fabric().note(cx.name().into(), true));
             (me.plan, me.faults, me.is_asked) = (Some(plan), 0, true);
@@ -414,14 +438,21 @@ impl Mirror {
     pub fn status(&self, cx: &Context) -> Option<Status> {
         let &Plan { ref source, every_ms, on_miss, .. } = self.plan.as_ref()?;
         let since = cx.now_ms().saturating_sub(self.success.map_or(self.added_ms, |it| it.0));
-        let is_moving = self.job.is_some() && self.error.is_none() || on_miss.is_some();
+        let active_ms = self.active_ms.max(self.moved_ms);
+        let is_active = self.job.is_some() && cx.now_ms().saturating_sub(active_ms) < SLACK_MS;
+        let is_moving = is_active && self.error.is_none() || on_miss.is_some();
+        let is_stale = !is_moving && since > 2 * every_ms + SLACK_MS;
+        let stall = || match &self.job {
+            Some(job) => (active_ms, format!("its run stands still, {}", job.place())),
+            None => (cx.now_ms(), "no run can begin, since its catalog does not answer".into()),
+        };
         Some(Status {
             url: source.url.clone(),
             every_ms,
             progress: self.job.as_ref().map(|it| it.progress),
             success: self.success,
-            error: self.error.clone(),
-            is_stale: !is_moving && since > 2 * every_ms + SLACK_MS,
+            error: self.error.clone().or_else(|| is_stale.then(stall)),
+            is_stale,
             begun: self.begun,
             succeeded: self.succeeded,
             faults: self.faults,

@@ -3,7 +3,7 @@
 //! **A file is deleted only once a listing has gone past its place, and its own address is gone too.**
 //! Either is enough if shrinking is allowed. A bucket's listing always is.
 
-use crate::fetch::{Cut, Fetch, Got, Rigour, Stop, Taker, store};
+use crate::fetch::{Ban, Cut, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::job::Ruin;
 use crate::{Fault, Listed, Origin, Source, Validator};
 use alloc::collections::{BTreeMap, VecDeque};
@@ -55,10 +55,13 @@ pub struct Slice {
     /// Whether one sign that a file is gone is enough.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) may_shrink: bool,
+    /// The files that earlier slices have found taken down.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) banned: Vec<Ban>,
 }
 
 /// A step that an earlier release began must be written as that wrote it.
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
@@ -69,6 +72,8 @@ pub struct Meter {
     /// The part of that in chunks that were not among the `recent`.
     new_bytes: AtomicU64,
     recent: Vec<AtomicU64>,
+    /// The size of the files that have come as the tree had them.
+    repeated_bytes: AtomicU64,
     /// How many slices share the memory that is meant for eight.
     rivals: AtomicUsize,
 }
@@ -87,6 +92,11 @@ impl Meter {
 
     fn most_held(&self) -> usize {
         HELD_BYTES * 8 / self.rivals.load(Relaxed).max(8)
+    }
+
+    fn added_bytes(&self) -> u64 {
+        let stored = if self.recent.is_empty() { &self.stored_bytes } else { &self.new_bytes };
+        stored.load(Relaxed).saturating_sub(self.repeated_bytes.load(Relaxed))
     }
 
     /// Counts a chunk. All that one slice stores is meant for one tree, so more than `quota` can't fit.
@@ -124,6 +134,12 @@ pub struct Sliced {
     pub(crate) changed: Option<String>,
     /// Whether a file was [fresh](Validator::is_fresh).
     pub(crate) has_fresh: bool,
+    /// The part of its stored bytes that is not known to have been stored before.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) new_bytes: u64,
+    /// The files that it has found taken down.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) banned: Vec<Ban>,
     /// Set if it has not ended, to the wait until it is to be asked for again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) pause_ms: Option<u64>,
@@ -147,6 +163,8 @@ enum Place {
 enum Ending {
     Same,
     Deleted,
+    /// It is taken down. It says whether the tree has a file there.
+    Banned(Option<Ban>, bool),
     /// It says whether the bytes are others than the tree had.
     Fetched(Validator, File, bool),
     /// The listing has come to its end.
@@ -269,11 +287,17 @@ struct Visit<'a> {
     path: &'a [u8],
     /// What the tree has there, unless that is taken down.
     old: Option<&'a Entry>,
+    /// What the origin may have there that is.
+    ban: Option<Ban>,
 }
 
 impl Taker for Visit<'_> {
     fn has(&self, validator: &Validator) -> bool {
         self.old.is_some_and(|it| validator.is_that_of(&self.slice.source, it))
+    }
+
+    fn ban(&self) -> Option<Ban> {
+        self.ban
     }
 
     fn admit(&self, bytes: u64, is_stated: bool) -> Result<(), Stop> {
@@ -310,6 +334,7 @@ impl Slice {
             }
         };
         sliced.stored_bytes += meter.stored_bytes.load(Relaxed);
+        sliced.new_bytes = meter.added_bytes();
         sliced
     }
 
@@ -419,18 +444,26 @@ impl Slice {
             _ => None,
         });
         let (path, source) = (&path, &self.source);
-        let mut visit = Visit { slice: self, meter, path, old: None };
-        if let Some((old, had)) = old.as_deref().filter(|it| it.modified.nanos > 0).zip(had)
-            && !datasets.0.is_banned(File::ban_of(had)).await?
-        {
-            visit.old = Some(old);
+        let ban = Ban::among(&self.banned, path);
+        let mut visit = Visit { slice: self, meter, path, old: None, ban };
+        if let Some((old, had)) = old.as_deref().filter(|it| it.modified.nanos > 0).zip(had) {
+            match datasets.0.is_banned(File::ban_of(had)).await? {
+                true => visit.ban = Ban::of(path, old.modified, Some(old.kind.totals().bytes)),
+                false => visit.old = Some(old),
+            }
+        }
+        if visit.old.is_some() || visit.ban.is_some() {
             let seen = if validator.is_some() {
                 validator
             } else {
                 origin.look(path).await.ok().flatten()
             };
-            if seen.is_some_and(|it| visit.has(&it)) {
-                return Ok((Ending::Same, Vec::new()));
+            match seen {
+                Some(it) if visit.has(&it) => return Ok((Ending::Same, Vec::new())),
+                Some(it) if visit.ban.is_some_and(|ban| ban.covers(source, &it)) => {
+                    return Ok((Ending::Banned(visit.ban, old.is_some()), Vec::new()));
+                }
+                _ => {}
             }
         }
         let rigour = if self.is_only_pass { Rigour::Drift } else { Rigour::NextPass };
@@ -439,14 +472,16 @@ impl Slice {
         let ending = match fetch.run(&visit).await? {
             Got::File(validator, file, rest) => {
                 let is_new = had != Some(file.hash());
+                meter.repeated_bytes.fetch_add(if is_new { 0 } else { file.bytes() }, Relaxed);
                 return Ok((Ending::Fetched(validator, file, is_new), rest));
             }
             // A page may list a link that leads nowhere.
             Got::Absent if !self.may_shrink && (old.is_some() || origin.lists_all()) => {
                 Err(in_doubt(path, "is listed, but the origin says that there is no such file"))?
             }
-            Got::Absent | Got::Banned if old.is_some() => Ending::Deleted,
-            Got::Absent | Got::Banned | Got::Same => Ending::Same,
+            Got::Banned(ban) => Ending::Banned(ban, old.is_some()),
+            Got::Absent if old.is_some() => Ending::Deleted,
+            Got::Absent | Got::Same => Ending::Same,
         };
         Ok((ending, Vec::new()))
     }
@@ -456,13 +491,13 @@ impl Slice {
         &self,
         datasets: &Datasets<S>,
         cuts: Cuts,
-        Tally { paths, changes, fault, is_over, .. }: Tally,
+        Tally { paths, changes, banned, fault, is_over, .. }: Tally,
     ) -> Result<Sliced, Error> {
         let done = fault.as_ref().map_or(paths.len(), |it| it.0);
         let after = done.checked_sub(1).map_or(self.after.clone(), |last| escape(&paths[&last]));
         let after = (!is_over || fault.is_some()).then_some(after);
         let (fault, compared) = (fault.map(|it| it.1), done as u64);
-        let mut sliced = Sliced { root: self.root, after, fault, compared, ..Sliced::default() };
+        let mut sliced = Sliced { root: self.root, after, fault, compared, banned, ..Sliced::default() };
         if changes.is_empty() {
             return Ok(sliced);
         }
@@ -514,6 +549,7 @@ async fn check_gone(origin: &impl Origin, path: &[u8]) -> Result<(), Fault> {
 struct Tally {
     paths: BTreeMap<usize, Vec<u8>>,
     changes: BTreeMap<usize, Option<(Validator, File, bool)>>,
+    banned: Vec<Ban>,
     /// The first place that has failed.
     fault: Option<(usize, Fault)>,
     is_over: bool,
@@ -545,6 +581,10 @@ impl Tally {
         match ending {
             Ending::Same => {}
             Ending::Deleted => drop(self.changes.insert(number, None)),
+            Ending::Banned(ban, is_held) => {
+                self.banned.extend(ban.filter(|_| self.banned.len() < Ban::MOST));
+                self.changes.extend(is_held.then_some((number, None)));
+            }
             Ending::Fetched(validator, file, is_new) => {
                 self.held += if rest.is_empty() { file.bytes() as usize } else { 0 };
                 self.held += validator.tag.as_ref().map_or(0, String::len);

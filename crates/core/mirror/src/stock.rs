@@ -1,12 +1,19 @@
 //! What the role of a mirror that fetches on a miss keeps: who is fetching what, and when each file
 //! was last checked. The dataset alone says which files there are.
 //!
-//! **A path has one fetch at a time, and a reader's wish counts only if none has ended since it looked.**
+//! **A path has one check or fetch at a time, and a reader's wish counts only if none has ended since
+//! it looked.**
+
+mod checks;
+mod strays;
 
 use crate::errand::{Changes, Edition, Ending, Errand, Order, Report, Terms};
-use crate::{FETCHES, Fault, Mirror, Plan};
+use crate::fetch::Ban;
+use crate::slice::is_default;
+use crate::{FETCHES, Fault, Mirror, Plan, Source};
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
+use checks::CHECKS;
 use selvedge_dataset::catalog::{Commit, Draft, Edited, LEASE};
 use selvedge_dataset::{Catalog, Node};
 use selvedge_role::{Context, Flow, Map, Result, stored};
@@ -16,7 +23,7 @@ const POLL: &str = "poll";
 const COMMIT: &str = "commit";
 const HOLDS: &str = "holds";
 
-/// How many fetches run at once, and how many there may be.
+/// How many fetches run at once, and how many there may be. Checks have as many of their own.
 const RUNNING: usize = 16;
 const WANTED: u64 = 1024;
 /// How many paths are remembered with a file, and how many with none. Strangers choose those.
@@ -58,6 +65,8 @@ pub enum Word {
     Banned,
     /// Nothing.
     Failed(Fault),
+    /// What it has could not be kept.
+    Refused(Fault),
 }
 
 #[stored(closed, crate = selvedge_role)]
@@ -73,9 +82,18 @@ struct Record {
     checked_ms: u64,
     good_ms: u64,
     fetch: Option<u64>,
+    /// The number of the fetch that has brought the word, or 0 if that is void.
+    #[serde(default, skip_serializing_if = "is_default")]
+    asked: Option<u64>,
+    /// The [origin](Stock::origin) that last had what is held.
+    #[serde(default, skip_serializing_if = "is_default")]
+    origin: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    ban: Option<Ban>,
 }
 
 #[stored(closed, crate = selvedge_role)]
+#[derive(Default)]
 struct Fetch {
     path: String,
     had: Option<Edition>,
@@ -96,6 +114,19 @@ pub struct Standing {
     pub(crate) is_due: bool,
     pub(crate) is_fetching: bool,
     pub(crate) coming: Option<Edition>,
+    /// The number of the fetch that has brought the word. Then the last that is no longer believed,
+    /// and the last that has begun.
+    pub(crate) asked: u64,
+    pub(crate) doubted: u64,
+    pub(crate) last: u64,
+    /// Whether what is held has come from elsewhere than the present origin.
+    pub(crate) is_foreign: bool,
+    /// Whether the origin owes a first answer, and has for long.
+    pub(crate) is_silent: bool,
+    /// Its fetch's number and what that has read, unless it waits only for its commit.
+    pub(crate) progress: Option<(u64, u64)>,
+    /// What all of the mirror's fetches have read.
+    pub(crate) read_bytes: u64,
 }
 
 /// Some pieces of a file that is coming.
@@ -135,10 +166,28 @@ pub(crate) struct Stock {
     is_committing: bool,
     /// Whether a commit is due though no file has come.
     is_asked: bool,
+    /// How many of those that are wanted are checks, and whether none that runs gets an answer.
+    #[serde(default)]
+    checks: u64,
+    #[serde(default)]
+    is_silent: bool,
+    #[serde(default)]
+    read_bytes: u64,
+    /// Rises when the mirror turns to another origin, which `place` stands for.
+    #[serde(default)]
+    origin: u64,
+    #[serde(default)]
+    place: Option<Hash>,
+    /// The origin of the files that have no record.
+    #[serde(default)]
+    strays_origin: u64,
+    /// How far the search for those has come, as in a URL.
+    #[serde(default)]
+    surveyed: String,
 }
 
 #[stored(closed, crate = selvedge_role)]
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Batch {
     epoch: u64,
     begun: u64,
@@ -146,6 +195,11 @@ struct Batch {
     evicted: Vec<String>,
     added: u64,
     keep: u64,
+    /// The most bytes that the tree may have before, so that it fits afterwards.
+    #[serde(default, skip_serializing_if = "is_default")]
+    room: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    surveyed: String,
 }
 
 fn key_of(path: &str) -> Hash {
@@ -179,10 +233,26 @@ pub(crate) fn stretch(cx: &Context, path: &str, of: Edition, at: u64) -> Result<
 }
 
 impl Stock {
+    fn blank(&self, path: &str) -> Record {
+        Record { path: path.into(), origin: self.strays_origin, ..Record::default() }
+    }
+
+    /// Notes the origin of a new plan, and that of any plan before.
+    pub fn turn_to(&mut self, source: &Source, former: Option<&Source>) {
+        let place = Some(source.place());
+        self.origin += u64::from(former.map(Source::place).or(self.place) != place);
+        self.place = place;
+    }
+
+    /// Notes that the dataset has all its files from the present origin.
+    pub fn on_whole_tree(&mut self) {
+        self.strays_origin = self.origin;
+    }
+
     /// Takes a record out, or else gives a blank one.
     fn take(&mut self, cx: &mut Context, path: &str) -> Result<Record> {
         let Some(record) = RECORDS.get(cx, &key_of(path))? else {
-            return Ok(Record { path: path.into(), ..Record::default() });
+            return Ok(self.blank(path));
         };
         RECORDS.remove(cx, &key_of(path));
         AGES.remove(cx, &(record.held.is_some().into(), record.number));
@@ -218,12 +288,30 @@ impl Stock {
     }
 
     pub fn standing(&self, cx: &Context, path: &str) -> Result<Standing> {
-        let Record { number, held, word, checked_ms, good_ms, fetch, .. } =
-            RECORDS.get(cx, &key_of(path))?.unwrap_or_default();
-        let is_due = number <= self.doubted || cx.now_ms().abs_diff(checked_ms) >= good_ms;
-        let fetch = fetch.map(|id| ORDERS.get(cx, &id)).transpose()?.flatten();
-        let (is_fetching, coming) = (fetch.is_some(), fetch.and_then(|it| it.report.coming));
-        Ok(Standing { number, held, word, is_due, is_fetching, coming })
+        let Record { number, held, word, checked_ms, good_ms, fetch: id, asked, origin, .. } =
+            RECORDS.get(cx, &key_of(path))?.unwrap_or_else(|| self.blank(path));
+        let asked = asked.unwrap_or(number);
+        let fetch = id.map(|id| ORDERS.get(cx, &id)).transpose()?.flatten();
+        let report = fetch.as_ref().map(|it| &it.report);
+        Ok(Standing {
+            number,
+            held,
+            word,
+            is_due: asked <= self.doubted || cx.now_ms().abs_diff(checked_ms) >= good_ms,
+            is_fetching: id.is_some(),
+            coming: report.and_then(|it| it.coming),
+            asked,
+            doubted: self.doubted,
+            last: self.last,
+            is_foreign: origin != self.origin,
+            is_silent: match &fetch {
+                Some(it) => it.had.is_none() && it.report.is_silent,
+                None => self.is_unanswered(cx, id)?,
+            },
+            progress: (report.is_none_or(|it| it.ending.is_none()))
+                .then(|| (id.unwrap_or(0), report.map_or(0, |it| it.read_bytes))),
+            read_bytes: self.read_bytes,
+        })
     }
 
     /// Says whether there was room for the wish.
@@ -237,24 +325,51 @@ impl Stock {
         let standing = self.standing(cx, &path)?;
         if standing.is_fetching || standing.number != seen {
             return Ok(true);
-        } else if self.held.wanted >= WANTED {
+        } else if !self.has_room(had.is_some()) {
             return Ok(false);
         }
-        (self.last, self.held.wanted) = (self.last + 1, self.held.wanted + 1);
-        let record = Record { fetch: Some(self.last), held: had, ..self.take(cx, &path)? };
-        let (hold, report, pieces) = Default::default();
-        ORDERS.insert(cx, &self.last, &Fetch { path, had, hold, report, pieces });
-        self.put(cx, &record)?;
+        let mut record = self.take(cx, &path)?;
+        if record.held != had {
+            (record.held, record.asked) = (had, Some(0));
+        }
+        self.enqueue(cx, record, had.is_some())?;
         self.go_on(cx, Duration::ZERO);
         Ok(true)
     }
 
-    /// Ends a fetch, whose change the dataset has by now.
+    /// A check that finds a change becomes a fetch, whether there is room for that or not.
+    fn has_room(&self, is_check: bool) -> bool {
+        let fetches = self.held.wanted - self.checks;
+        if is_check { self.checks < WANTED && fetches < 2 * WANTED } else { fetches < WANTED }
+    }
+
+    fn enqueue(&mut self, cx: &mut Context, record: Record, is_check: bool) -> Result {
+        (self.last, self.held.wanted) = (self.last + 1, self.held.wanted + 1);
+        self.checks += u64::from(is_check);
+        let fetch = Fetch { path: record.path.clone(), had: record.held, ..Fetch::default() };
+        if is_check { CHECKS } else { ORDERS }.insert(cx, &self.last, &fetch);
+        self.put(cx, &Record { fetch: Some(self.last), ..record })
+    }
+
+    /// Takes out a check or a fetch, and its path's record.
+    fn dequeue(&mut self, cx: &mut Context, id: u64) -> Result<Option<(Fetch, Record)>> {
+        let Some(fetch) = ORDERS.get(cx, &id)?.or(CHECKS.get(cx, &id)?) else { return Ok(None) };
+        if CHECKS.remove(cx, &id) {
+            self.checks -= 1;
+        } else {
+            ORDERS.remove(cx, &id);
+            drop_pieces(cx, id)?;
+        }
+        self.held.wanted -= 1;
+        let record = Record { fetch: None, ..self.take(cx, &fetch.path)? };
+        Ok(Some((fetch, record)))
+    }
+
+    /// Ends a check or a fetch, whose change the dataset has by now.
     fn end(&mut self, cx: &mut Context, id: u64, ending: &Ending, every_ms: u64) -> Result {
-        let Some(fetch) = ORDERS.get(cx, &id)? else { return Ok(()) };
-        ORDERS.remove(cx, &id);
-        drop_pieces(cx, id)?;
-        let (held, word, good_ms) = match ending {
+        let Some((fetch, mut record)) = self.dequeue(cx, id)? else { return Ok(()) };
+        (record.held, record.word, record.good_ms) = match ending {
+            Ending::Differs => return self.enqueue(cx, record, false),
             Ending::Same => (fetch.had, Word::Answered, every_ms),
             Ending::Fetched(_) => (edition_of(ending), Word::Answered, every_ms),
             Ending::Absent => (None, Word::Absent, every_ms.min(ABSENT_MS)),
@@ -263,14 +378,16 @@ impl Stock {
             Ending::Failed(it) => {
                 (fetch.had, Word::Failed(it.clone()), it.retry_after_ms.max(FAILED_MS))
             }
+            Ending::Refused(it) => (fetch.had, Word::Refused(it.clone()), FAILED_MS),
         };
-        if word != Word::Answered {
+        if !matches!(ending, Ending::Failed(_) | Ending::Refused(_)) {
+            (record.origin, record.ban) = (self.origin, fetch.report.ban);
+        }
+        if record.word != Word::Answered {
             self.unwanted += fetch.report.stored_bytes;
         }
-        (self.last, self.held.wanted) = (self.last + 1, self.held.wanted - 1);
-        let (path, checked_ms) = (self.take(cx, &fetch.path)?.path, cx.now_ms());
-        let number = self.last;
-        self.put(cx, &Record { path, number, held, word, checked_ms, good_ms, fetch: None })
+        self.last += 1;
+        self.put(cx, &Record { number: self.last, asked: Some(id), checked_ms: cx.now_ms(), ..record })
     }
 
     /// Has each file checked at its next read, and a commit made.
@@ -278,10 +395,13 @@ impl Stock {
         (self.doubted, self.is_asked) = (self.last, true);
     }
 
-    /// Ends all fetches. Their readers ask again.
+    /// Calls off all checks and fetches. Their readers ask again.
     pub fn reset(&mut self, cx: &mut Context) -> Result {
-        while let Some((id, _)) = ORDERS.first(cx)? {
-            self.end(cx, id, &Ending::Same, 0)?;
+        while let Some((id, _)) = ORDERS.first(cx)?.or(CHECKS.first(cx)?)
+            && let Some((fetch, record)) = self.dequeue(cx, id)?
+        {
+            (self.last, self.unwanted) = (self.last + 1, self.unwanted + fetch.report.stored_bytes);
+            self.put(cx, &Record { number: self.last, asked: Some(0), ..record })?;
         }
         self.doubt();
         self.release(cx)
@@ -291,7 +411,7 @@ impl Stock {
     fn release(&mut self, cx: &mut Context) -> Result {
         // Fetches begin in the order of their numbers.
         let least = ORDERS.first(cx)?.and_then(|it| it.1.hold).unwrap_or(u64::MAX);
-        let spare = usize::from(self.held.wanted > 0);
+        let spare = usize::from(self.held.wanted > self.checks);
         while self.holds.len() > spare && self.holds[0].0.id < least {
             let (Draft { name, id, .. }, _) = self.holds.remove(0);
             cx.send(Catalog::of(&name).abandon(name, id, core::mem::take(&mut self.unwanted)));
@@ -324,15 +444,18 @@ impl Stock {
                 ORDERS.insert(cx, &id, &fetch);
             }
             let Fetch { path, had, report, pieces, .. } = fetch;
-            orders.push(Order { id, path, pin: draft.pin, had, coming: report.coming, pieces });
+            let (pin, ban) = (Some(draft.pin), RECORDS.get(cx, &key_of(&path))?.and_then(|it| it.ban));
+            orders.push(Order { id, path, pin, had, ban, coming: report.coming, pieces });
         }
+        orders.extend(checks::running(cx)?);
         Ok(orders)
     }
 
     /// Gives a fetch's ending, if it needs no commit.
     fn on_report(&mut self, cx: &mut Context, mut report: Report) -> Result<Option<Ending>> {
         let id = report.id;
-        let Some(mut fetch) = ORDERS.get(cx, &id)? else { return Ok(None) };
+        let Some(mut fetch) = ORDERS.get(cx, &id)? else { return self.on_checked(cx, report) };
+        self.read_bytes += report.read_bytes.saturating_sub(fetch.report.read_bytes);
         if report.coming.is_some() && report.coming != fetch.report.coming {
             (fetch.pieces, fetch.report) = (0, Report::default());
             drop_pieces(cx, id)?;
@@ -355,7 +478,7 @@ impl Stock {
         fetch.report = report;
         ORDERS.insert(cx, &id, &fetch);
         Ok(match fetch.report.ending {
-            None | Some(Ending::Same | Ending::Failed(_)) => fetch.report.ending,
+            None | Some(Ending::Same | Ending::Failed(_) | Ending::Refused(_)) => fetch.report.ending,
             Some(Ending::Absent | Ending::Folder | Ending::Banned) if fetch.had.is_none() => {
                 fetch.report.ending
             }
@@ -395,6 +518,9 @@ impl Stock {
                 (files.saturating_sub(1), bytes.saturating_sub(held.map_or(0, |it| it.bytes)));
             batch.evicted.push(path);
         }
+        batch.room = Some(max_bytes.saturating_add(self.held.bytes).saturating_sub(bytes));
+        // It goes on only if this commit finds the tree too large still.
+        batch.surveyed = core::mem::take(&mut self.surveyed);
         self.is_asked =
             has_more || !batch.evicted.is_empty() && (files > MOST_FILES || bytes > max_bytes);
         Ok(())
@@ -408,7 +534,7 @@ impl Mirror {
 
     fn end_fetch(&mut self, cx: &mut Context, id: u64, ending: &Ending) -> Result {
         match ending {
-            Ending::Failed(fault) => self.note_error(cx, fault),
+            Ending::Failed(fault) | Ending::Refused(fault) => self.note_error(cx, fault),
             _ => self.error = None,
         }
         let every_ms = self.period();
@@ -416,7 +542,7 @@ impl Mirror {
         // A batch's own files make no room for each other, and an adopted one has had no commit.
         let Held { files, bytes, .. } = self.stock.held;
         let is_over = files > MOST_FILES || self.on_miss().is_some_and(|it| bytes > it.1);
-        self.stock.is_asked |= is_over && !matches!(ending, Ending::Failed(_));
+        self.stock.is_asked |= is_over && !matches!(ending, Ending::Failed(_) | Ending::Refused(_));
         Ok(())
     }
 
@@ -444,7 +570,7 @@ impl Mirror {
                     wait = Duration::from_millis(FAILED_MS);
                     self.note_error(cx, &fault);
                     for (id, ..) in &batch.fetches {
-                        self.end_fetch(cx, *id, &Ending::Failed(fault.clone()))?;
+                        self.end_fetch(cx, *id, &Ending::Refused(fault.clone()))?;
                     }
                 }
                 self.stock.is_asked |= self.faults < COMMITS || self.success.is_none();
@@ -461,7 +587,7 @@ impl Mirror {
 pub(crate) async fn poll(flow: Flow<'_, Mirror>) -> Result {
     let needs_hold = flow.step("begin", |me, cx| {
         let first = running(cx)?;
-        let is_due = !me.stock.is_polling && !first.is_empty();
+        let is_due = !me.stock.is_polling && (!first.is_empty() || me.stock.checks > 0);
         me.stock.is_polling |= is_due;
         let is_old = me.stock.holds.last().is_none_or(|it| cx.now_ms().abs_diff(it.1) > SHARED_MS);
         Ok(is_due.then(|| is_old && first.iter().any(|it| it.1.hold.is_none())))
@@ -483,6 +609,7 @@ pub(crate) async fn poll(flow: Flow<'_, Mirror>) -> Result {
         let Some(errand) = errand else { return Ok(()) };
         let reports: Vec<Report> = flow.outside(FETCHES, &errand).await?;
         flow.step_with("reported", reports, |me, cx, reports| {
+            me.stock.note_silence(cx, &reports);
             for report in reports {
                 let id = report.id;
                 if let Some(ending) = me.stock.on_report(cx, report)? {
@@ -496,8 +623,9 @@ pub(crate) async fn poll(flow: Flow<'_, Mirror>) -> Result {
     flow.step_with("end", fault, |me, cx, fault| {
         me.stock.is_polling = false;
         if let Some(fault) = fault {
-            for (id, _) in running(cx)? {
-                me.end_fetch(cx, id, &Ending::Failed(fault.clone()))?;
+            let checks = checks::running(cx)?.into_iter().map(|it| it.id);
+            for id in running(cx)?.into_iter().map(|it| it.0).chain(checks) {
+                me.end_fetch(cx, id, &Ending::Refused(fault.clone()))?;
             }
         }
         me.stock.release(cx)?;
@@ -513,8 +641,7 @@ pub(crate) async fn stock_up(flow: Flow<'_, Mirror>) -> Result {
             return Ok(None);
         };
         let keep = plan.keep.unwrap_or(1);
-        let (epoch, begun, (fetches, evicted, added)) = (me.epoch, me.begun, Default::default());
-        let mut batch = Batch { epoch, begun, fetches, evicted, added, keep };
+        let mut batch = Batch { epoch: me.epoch, begun: me.begun, keep, ..Batch::default() };
         me.stock.is_committing = true;
         me.stock.plan_batch(cx, max_bytes, &mut batch).map(|()| Some(batch))
     })?;
@@ -526,6 +653,7 @@ pub(crate) async fn stock_up(flow: Flow<'_, Mirror>) -> Result {
 async fn commit(flow: Flow<'_, Mirror>, batch: &Batch) -> Result<Result<u64, Fault>> {
     let (draft, root) = crate::role::open_draft(flow).await?;
     let (mut puts, mut delete) = (Vec::new(), batch.evicted.clone());
+    delete.extend(strays::in_the_way(flow, batch, root).await?);
     for (_, path, ending) in batch.fetches.clone() {
         match ending {
             Ending::Fetched(entry) => puts.push((path, entry)),

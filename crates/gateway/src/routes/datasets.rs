@@ -331,7 +331,7 @@ async fn in_version(
         return Ok(reply);
     }
     let is_file = kept.map(|it| matches!(it.kind, Kind::File(_)));
-    if is_file.map_or(is_list || !is_latest || is_tagged, |is_file| is_file && is_list) {
+    if is_file.is_none_or(|is_file| is_file && is_list) {
         Box::pin(misses::check_absence(datasets, dataset)).await?;
     }
     let found = found.ok_or_else(|| Error::not_found(format!("there is no {address}")))?;

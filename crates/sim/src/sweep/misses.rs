@@ -10,7 +10,7 @@ use crate::{User, Verdict, Workload};
 use futures_util::future::{Either, FusedFuture, select};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use selvedge_dataset::{Cuts, Error, Kind, Node};
-use selvedge_mirror::{Errand, Fault, Found, Mirror, Note, Order, Plan, Reader, Report};
+use selvedge_mirror::{Errand, Fault, Found, Mirror, Note, Order, Plan, Reader, Report, Until};
 use selvedge_role::Resource;
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, Duration, Generation};
@@ -64,7 +64,8 @@ impl Resource for Misses {
         let closed = || Fault::new("closed");
         let answer = match serde_json::from_slice(&effect.payload).expect("it sends errands") {
             Errand::Lay(_) if !board.is_served => Some(encode(Err::<(Node, u64), _>(closed()))),
-            lay @ Errand::Lay(_) => {
+            Errand::Survey(_) if !board.is_served => Some(encode(Err::<(), _>(closed()))),
+            lay @ (Errand::Lay(_) | Errand::Survey(_)) => {
                 board.due.extend((!is_repeat).then_some((ticket, lay)));
                 laid
             }
@@ -105,7 +106,8 @@ async fn read(user: &User, path: &str, streams: bool) -> Result<Option<Vec<u8>>,
     selvedge_mirror::reopen(&datasets, user, NAME).await?;
     let (role, name) = (user.clone(), NAME.into());
     let reader = Reader { datasets: datasets.clone(), role, name, path: path.into() };
-    match reader.open(reader.kept().await?, streams).await? {
+    let until = if streams { Until::Coming } else { Until::Whole };
+    match reader.open(reader.kept().await?, until).await? {
         Some(Found::Kept(_, entry)) => match entry.kind {
             Kind::File(file) => datasets.bytes(&file).await.map(Some),
             _ => unreachable!("only files are found"),
@@ -116,6 +118,7 @@ async fn read(user: &User, path: &str, streams: bool) -> Result<Option<Vec<u8>>,
         }
         Some(Found::Absent | Found::Folder) => Ok(None),
         Some(Found::Failed(fault)) => Err(Error::Invalid(fault.cause)),
+        Some(Found::Waiting(_)) => unreachable!("it has asked for no progress"),
         None => Err(Error::NotFound("there is no mirror".into())),
     }
 }
@@ -142,17 +145,16 @@ impl Misses {
 
     async fn run_errand(&self, user: &User, (ticket, errand): (Ticket, Errand)) {
         let (origin, datasets) = (Simulated(self.origin.clone(), user.clone()), user.datasets());
-        match errand {
+        let answer = match errand {
             Errand::Poll(terms, orders) => {
                 let line = Line(self, (ticket.0, orders[0].id));
-                orders[0].run(&terms, &datasets, &origin, Cuts::TINY, &line).await;
+                return orders[0].run(&terms, &datasets, &origin, Cuts::TINY, &line).await;
             }
-            Errand::Lay(changes) => {
-                let laid = encode(changes.lay(&datasets, Cuts::TINY).await);
-                if let Some(last) = self.board().last.as_mut().filter(|it| it.0 == ticket) {
-                    last.1 = Some(laid);
-                }
-            }
+            Errand::Lay(changes) => encode(changes.lay(&datasets, Cuts::TINY).await),
+            Errand::Survey(survey) => encode(survey.take(&datasets).await),
+        };
+        if let Some(last) = self.board().last.as_mut().filter(|it| it.0 == ticket) {
+            last.1 = Some(answer);
         }
     }
 
@@ -207,11 +209,8 @@ impl Misses {
     async fn compare(&self, user: &User) -> Verdict {
         rest(user, 0).await?;
         let sync = async || Ok(user.call(Mirror::at(NAME).sync(false)).await?);
-        let begun = patiently(user, sync).await?;
+        rest(user, patiently(user, sync).await?).await?;
         for path in paths() {
-            // A reader is given the kept copy if its check takes long.
-            let _begins_check = read(user, path, false).await;
-            rest(user, begun).await?;
             let found = patiently(user, || read(user, path, false)).await?;
             if Some(found) != self.had(path).pop() {
                 return Err(format!("{NAME}/{path} is not what the origin has"));

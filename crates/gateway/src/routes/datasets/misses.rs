@@ -12,8 +12,11 @@ use crate::routes::{files, listing};
 use futures_util::{StreamExt, TryStreamExt};
 use hyper::{StatusCode, header, http::request::Parts};
 use selvedge_dataset::{Address, Catalog, Dataset, Datasets, Entry, Kind, Store, escape};
-use selvedge_mirror::{Edition, Found, Reader};
+use selvedge_mirror::{Edition, Found, Reader, Until};
 use selvedge_types::Duration;
+
+/// On a refusal, it says that the fetch is moving, so that it is worth waiting for.
+const FETCHED: header::HeaderName = header::HeaderName::from_static("selvedge-fetched");
 
 /// Whether a version has only what such a mirror's readers have asked for.
 pub async fn is_partial(datasets: &Datasets<Peer>, dataset: &Dataset) -> Result<bool, Error> {
@@ -34,7 +37,7 @@ pub async fn check_absence(datasets: &Datasets<Peer>, dataset: &Dataset) -> Resu
     let name = &dataset.name;
     match is_partial(datasets, dataset).await? {
         true => Err(Error::invalid(format!(
-            "that path has not been fetched, and the mirror {name} fetches only what is read under /d/{name}/latest/"
+            "that path has not been fetched, and this version of {name} has only what a mirror has fetched for readers of /d/{name}/latest/"
         ))),
         false => Ok(()),
     }
@@ -54,12 +57,16 @@ pub async fn reply(
     let is_asked = |it: Edition| asked.as_deref() == Some(it.mark.to_string().as_bytes());
     let wants_parts = file::wants_parts(datasets, head);
     // Only the whole of a file shows whether it is one that has been taken down.
-    let streams = !wants_parts && datasets.0.view.takedowns() == 0;
+    let until = match datasets.0.view.takedowns() {
+        _ if wants_parts => Until::Progress,
+        0 => Until::Coming,
+        _ => Until::Whole,
+    };
     let found = match kept {
         Some(it) if Edition::of(&it).is_some_and(is_asked) => {
             Some(Found::Kept(dataset.clone(), it))
         }
-        kept => reader.open(kept.map(|it| (dataset.clone(), it)), streams).await?,
+        kept => reader.open(kept.map(|it| (dataset.clone(), it)), until).await?,
     };
     let changed = || {
         let cause = format!("{address} has changed at the origin; read it again from its start");
@@ -78,6 +85,10 @@ pub async fn reply(
                 0 => Error::new(StatusCode::BAD_GATEWAY, "origin_failed", cause),
                 pause => Error::refused(cause, Duration::from_millis(pause)),
             });
+        }
+        Some(Found::Waiting(bytes)) => {
+            let cause = format!("{address} is still being fetched");
+            return Err(Error::refused(cause, Duration::ZERO).with(FETCHED, bytes));
         }
         Some(Found::Coming(edition)) => (dataset.clone(), None, edition),
         Some(Found::Kept(dataset, entry)) => {
