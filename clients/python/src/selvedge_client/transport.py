@@ -155,6 +155,10 @@ class Transport:
                 may_have_run |= error.code != "refused"
                 if "Selvedge-Needs-Operator" in response.headers and not may_have_run:
                     raise RefusedError(cause)
+                if "Selvedge-Fetched" in response.headers:
+                    # A mirror's fetch is moving, and the gateway has waited for it.
+                    deadline, pause = None, FIRST_PAUSE
+                    continue
                 not_before[turn % len(self._peers)] = time.monotonic() + _retry_after(response)
             except WrongAnswerError as answer:
                 cause = wrong[peer] = f"{peer}: {answer}"
