@@ -2,6 +2,7 @@
 
 import random
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -182,14 +183,16 @@ def test_slow_downloads_make_way_at_their_host(fabric: Fabric) -> None:
         assert [it[1] for it in reads] == list(large.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_failover_begins_a_file_again(fabric: Fabric) -> None:
+def test_a_download_goes_on_where_it_was_after_a_failover(fabric: Fabric) -> None:
     with hostile() as origin:
         origin.files, origin.habits = {FILE: random.randbytes(40_000_000)}, {"stalls"}
         add(fabric, "obs", origin, "pages")
         until(lambda: origin.sent > 10_000_000)
+        until(lambda: ask(fabric, "mirror", "list")["mirrors"][0]["progress"]["stored_bytes"] > 9e6)
+        # A failover may repeat a few seconds' work.
+        time.sleep(6)
         owner = Client.local(fabric.folder).placement("dataset-mirror/obs")["owner"]
         origin.habits = set()
         fabric.kill(next(at for at, it in enumerate(fabric.peers) if it["id"] == owner))
         ask(fabric, "mirror", "sync", "obs")
-        assert origin.sent < 50_000_000
+        assert origin.sent < 50_000_000 and versions(fabric, "obs") == [origin.files]

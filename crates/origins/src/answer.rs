@@ -104,6 +104,10 @@ impl Answer {
             bytes: self.length(),
             is_fresh: modified.zip(seconds(DATE)).is_some_and(|(it, now)| it.abs_diff(now) <= 1),
             may_be_cut: self.may_be_cut(),
+            may_resume: self.length().is_some()
+                && self.items(ACCEPT_RANGES).any(|it| it == "bytes")
+                && (modified.is_some()
+                    || self.header(ETAG).is_some_and(|it| !it.starts_with("W/"))),
         }
     }
 
@@ -126,8 +130,8 @@ impl Answer {
         Ok(())
     }
 
-    /// The bytes of the file that was `asked` for. They end with a fault if they are known to be cut short.
-    pub fn body(self, requests: &Requests, asked: Url) -> Result<Body, Fault> {
+    /// The bytes of the file that was `asked` for, but for the `first`. They end with a fault if they are known to be cut short.
+    pub fn body(self, requests: &Requests, asked: Url, first: u64) -> Result<Body, Fault> {
         self.check_coding(&asked)?;
         let validator = self.validator();
         // A weak tag may not be given, and a date is strong only once its second is over.
@@ -137,14 +141,13 @@ impl Answer {
             requests: requests.clone(),
             proof: proof.map(String::from),
             may_be_page: self.is_html() && is_data(&asked),
-            takes_ranges: proof.is_some()
-                && validator.bytes.is_some()
-                && self.items(ACCEPT_RANGES).any(|it| it == "bytes"),
-            answer: Some(self),
+            takes_ranges: proof.is_some() && validator.may_resume,
+            answer: (first == 0).then_some(self),
+            is_begun: first == 0,
             began: Instant::now(),
             asked,
             validator,
-            read: 0,
+            read: first,
         };
         Ok(Box::pin(stream::try_unfold(download, async |mut it| {
             Ok(it.next().await?.map(|bytes| (bytes, it)))
@@ -193,6 +196,8 @@ struct Download {
     /// What `If-Range` is given.
     proof: Option<String>,
     takes_ranges: bool,
+    /// Unset until the rest of another owner's download has been asked for.
+    is_begun: bool,
     /// Whether it is called a web page, though its name says otherwise.
     may_be_page: bool,
     began: Instant,
@@ -203,6 +208,10 @@ impl Download {
     async fn next(&mut self) -> Result<Option<Bytes>, Fault> {
         let mut pauses = RESUMES.into_iter().map(Duration::from_secs);
         self.requests.budget.room().await;
+        if !std::mem::replace(&mut self.is_begun, true) {
+            let resumed = self.resume(&mut pauses.clone()).await;
+            resumed.ok_or_else(|| fault(&self.asked, "it did not resume after a failover"))?;
+        }
         let may_pause =
             self.takes_ranges && self.read > 0 && Some(self.read) < self.validator.bytes;
         if let Some(answer) = self.answer.take_if(|it| may_pause && it.turns.is_wanted_after(TURN))

@@ -80,7 +80,12 @@ impl Fetches {
         Fetches { origins }
     }
 
-    fn begin(&self, key: Key, terms: Terms, order: Order) -> Result<(AbortHandle, Arc<Watch>), Fault> {
+    fn begin(
+        &self,
+        key: Key,
+        terms: Terms,
+        order: Order,
+    ) -> Result<(AbortHandle, Arc<Watch>), Fault> {
         let (runtime, origins) = (self.origins.runtime()?, self.origins.clone());
         let (requests, watch) = origins.requests()?.watched();
         let server = crate::Any::of(&terms.source, requests)?;

@@ -181,10 +181,11 @@ impl Server for Folders {
         method: Method,
         path: &[u8],
         at: Option<Url>,
+        first: u64,
     ) -> Result<Option<Reading>, Fault> {
         let url = at.unwrap_or_else(|| beneath(&self.root, path));
         match self.requests.send(method, &url).await? {
-            Some(it) => Ok(Some((it.validator(), it.body(&self.requests, url)?))),
+            Some(it) => Ok(Some((it.validator(), it.body(&self.requests, url, first)?))),
             None => Ok(None),
         }
     }

@@ -179,10 +179,11 @@ impl Server for Any {
         method: reqwest::Method,
         path: &[u8],
         at: Option<Url>,
+        first: u64,
     ) -> Result<Option<Reading>, Fault> {
         match self {
-            Any::Folders(it) => it.file(method, path, at).await,
-            Any::Bucket(it) => it.file(method, path, at).await,
+            Any::Folders(it) => it.file(method, path, at, first).await,
+            Any::Bucket(it) => it.file(method, path, at, first).await,
         }
     }
 }

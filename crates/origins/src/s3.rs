@@ -163,6 +163,7 @@ impl Server for Bucket {
         method: Method,
         path: &[u8],
         _: Option<Url>,
+        first: u64,
     ) -> Result<Option<Reading>, Fault> {
         let (Place { bucket, keys, .. }, key) = (&self.place, self.place.key(path));
         let url = match method {
@@ -172,7 +173,7 @@ impl Server for Bucket {
         // S3 makes an object's tag from its bytes, so even a fresh one is to be trusted.
         let trusted = |it: Validator| Validator { is_fresh: it.is_fresh && it.tag.is_none(), ..it };
         match self.requests.send(method.clone(), &url).await? {
-            Some(it) => Ok(Some((trusted(it.validator()), it.body(&self.requests, url)?))),
+            Some(it) => Ok(Some((trusted(it.validator()), it.body(&self.requests, url, first)?))),
             None if method == Method::HEAD => Ok(None),
             None => self.check_absent(path).await.map(|()| None),
         }

@@ -4,7 +4,7 @@ use crate::budget::Account;
 use crate::walk::{Open, Walk};
 use crate::{ABANDONED, Any, Origins};
 use selvedge_dataset::Cuts;
-use selvedge_mirror::{Fault, Meter, Slice, Sliced};
+use selvedge_mirror::{Fault, Meter, Slice, Sliced, Trail};
 use selvedge_role::Resource;
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, Duration, Fence, Generation, RoleId};
@@ -37,6 +37,8 @@ struct Pass {
 struct Running {
     slice: Slice,
     meter: Arc<Meter>,
+    /// Those that no poll has taken.
+    trails: Arc<Mutex<Vec<Trail>>>,
     task: JoinHandle<Sliced>,
 }
 
@@ -64,15 +66,17 @@ impl Origins {
     fn begin(&self, slice: &Slice, open: &Arc<Open>) -> Result<Running, Fault> {
         let server = Any::of(&slice.source, self.requests()?.for_one_mirror())?;
         let meter = Arc::new(Meter::of(slice));
-        let own = (self.clone(), slice.clone(), open.clone(), meter.clone());
+        let trails = Arc::<Mutex<Vec<Trail>>>::default();
+        let own = (self.clone(), slice.clone(), open.clone(), meter.clone(), trails.clone());
         let task = self.runtime()?.spawn(async move {
-            let (origins, slice, open, meter) = own;
+            let (origins, slice, open, meter, trails) = own;
+            let tell = |it: Trail| it.join(&mut trails.lock().expect("nothing panics with it"));
             match origins.datasets().await {
-                Ok(it) => slice.run(&it, &Walk(server, &open), Cuts::STANDARD, &meter).await,
+                Ok(it) => slice.run(&it, &Walk(server, &open), Cuts::STANDARD, &meter, &tell).await,
                 Err(fault) => slice.failed(fault),
             }
         });
-        Ok(Running { slice: slice.clone(), meter, task })
+        Ok(Running { slice: slice.clone(), meter, trails, task })
     }
 
     fn poll(
@@ -81,8 +85,9 @@ impl Origins {
         slice: &Slice,
     ) -> Result<Sliced, Fault> {
         let passes = &self.0.passes;
-        let goes_on =
-            |it: &Pass| it.running.as_ref().map_or(!slice.begins_pass(), |it| it.slice == *slice);
+        let goes_on = |it: &Pass| {
+            it.running.as_ref().map_or(!slice.begins_pass(), |it| it.slice.is_asked_by(slice))
+        };
         let pass =
             passes.all().remove(role).filter(|it| it.generation == generation && goes_on(it));
         let (open, running) = match pass {
@@ -97,7 +102,11 @@ impl Origins {
             self.runtime()?.block_on(async { tokio::time::timeout(wait, &mut running.task).await });
         let (sliced, running) = match ended {
             Ok(sliced) => (sliced.map_err(|it| Fault::new(it.to_string()))?, None),
-            Err(_) => (slice.under_way(&running.meter, POLL - wait), Some(running)),
+            Err(_) => {
+                let trails =
+                    std::mem::take(&mut *running.trails.lock().expect("nothing panics with it"));
+                (slice.under_way(&running.meter, trails, POLL - wait), Some(running))
+            }
         };
         if running.is_some() || sliced.goes_on() {
             passes

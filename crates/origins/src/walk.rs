@@ -38,12 +38,13 @@ pub trait Server: Sync {
         account: &Account,
     ) -> impl Future<Output = Result<Folder, Fault>> + Send;
 
-    /// Asks for a file, unless the server says that there is none.
+    /// Asks for a file but for its `first` bytes, unless the server says that there is none.
     fn file(
         &self,
         method: Method,
         path: &[u8],
         at: Option<Url>,
+        first: u64,
     ) -> impl Future<Output = Result<Option<Reading>, Fault>> + Send;
 }
 
@@ -282,10 +283,14 @@ impl<S: Server> Origin for Walk<'_, S> {
     }
 
     async fn look(&self, path: &[u8]) -> Result<Option<Validator>, Fault> {
-        Ok(self.0.file(Method::HEAD, path, self.1.address(path)).await?.map(|it| it.0))
+        Ok(self.0.file(Method::HEAD, path, self.1.address(path), 0).await?.map(|it| it.0))
     }
 
     async fn read(&self, path: &[u8]) -> Result<Option<Reading>, Fault> {
-        self.0.file(Method::GET, path, self.1.address(path)).await
+        self.read_from(path, 0).await
+    }
+
+    async fn read_from(&self, path: &[u8], first: u64) -> Result<Option<Reading>, Fault> {
+        self.0.file(Method::GET, path, self.1.address(path), first).await
     }
 }

@@ -8,8 +8,8 @@ use core::pin::pin;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::{StreamExt, stream};
 use percent_encoding::percent_decode_str;
-use selvedge_dataset::{Cuts, Datasets, Entry, Error, Fabric, Kind, Modified, Node, TreeBuilder};
 use selvedge_dataset::escape;
+use selvedge_dataset::{Cuts, Datasets, Entry, Error, Fabric, Kind, Modified, Node, TreeBuilder};
 use selvedge_role::{Foreign, stored};
 use selvedge_types::{Duration, Hash, PinId};
 
@@ -248,6 +248,10 @@ impl Order {
             if let Some(seen) = &missed.seen {
                 if missed.has(seen) {
                     return Ok(Ending::Same);
+                }
+                if self.ban.is_some_and(|it| it.covers(source, seen)) {
+                    report.note(|it| it.ban = self.ban);
+                    return Ok(Ending::Banned);
                 }
                 missed.admit(seen.bytes.unwrap_or(0), true)?;
                 if seen.is_fresh {

@@ -4,11 +4,13 @@
 //! meanwhile, or if two reads agree.** Validators and looks only save the second read.
 
 use crate::slice::shown;
-use crate::{Body, Fault, Origin, Source, Validator};
+use crate::trail::{Blazer, STRIDE, Trail};
+use crate::{Fault, Origin, Source, Validator};
 use alloc::{format, vec::Vec};
 use core::pin::pin;
 use core::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use futures_util::future::select;
+use futures_util::future::{Either, select};
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use selvedge_dataset::{Chunk, Cuts, Datasets, Error, Fabric, File, FileBuilder, Kind};
 use selvedge_dataset::{Modified, Sink, Store};
@@ -125,6 +127,16 @@ pub(crate) trait Taker: Sync {
     /// What it knows to be taken down at this path.
     fn ban(&self) -> Option<Ban>;
 
+    /// How far an earlier owner has come at this path.
+    fn trail(&self) -> Option<&Trail> {
+        None
+    }
+
+    /// What hears how far this one has come, if anything does.
+    fn on_trail(&self) -> Option<&(dyn Fn(Trail) + Sync)> {
+        None
+    }
+
     /// Hears that so many more bytes have come.
     fn on_read(&self, _bytes: u64) {}
 
@@ -166,20 +178,32 @@ pub(crate) struct Fetch<'a, S, O> {
     pub had: Option<Hash>,
 }
 
-/// Stores chunks as they come.
-pub(crate) async fn store<S: Fabric>(
-    datasets: &Datasets<S>,
+type Opened<'a> = (Validator, BoxStream<'a, Result<Bytes, Fault>>, Option<Trail>);
+
+/// Stores chunks as they come, and gives each one's hash and size, and whether it is a piece.
+fn storing<'a, S: Fabric>(
+    datasets: &'a Datasets<S>,
     pin: PinId,
-    chunks: stream::BoxStream<'_, Result<Cut, Stop>>,
+    chunks: BoxStream<'a, Result<Cut, Stop>>,
     window: usize,
-    taker: &(dyn Fn(Hash, u64, bool) -> Result<(), Stop> + Sync),
-) -> Result<(), Stop> {
-    let put = |Cut { bytes, hash, is_piece }| async move {
+) -> BoxStream<'a, Result<(Hash, u64, bool), Stop>> {
+    let put = move |Cut { bytes, hash, is_piece }| async move {
         let size = bytes.len() as u64;
         datasets.0.put(pin, bytes).await?;
         Ok((hash, size, is_piece))
     };
-    let mut stored = overlap(chunks.map_ok(put).boxed(), window);
+    overlap(chunks.map_ok(put).boxed(), window).boxed()
+}
+
+/// The same, and tells `taker`.
+pub(crate) async fn store<S: Fabric>(
+    datasets: &Datasets<S>,
+    pin: PinId,
+    chunks: BoxStream<'_, Result<Cut, Stop>>,
+    window: usize,
+    taker: &(dyn Fn(Hash, u64, bool) -> Result<(), Stop> + Sync),
+) -> Result<(), Stop> {
+    let mut stored = storing(datasets, pin, chunks, window);
     while let Some((hash, size, is_piece)) = stored.try_next().await? {
         taker(hash, size, is_piece)?;
     }
@@ -189,7 +213,8 @@ pub(crate) async fn store<S: Fabric>(
 impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
     pub async fn run(&self, taker: &impl Taker) -> Result<Got, Stop> {
         for tries in 1..=TRIES {
-            let Some((validator, body)) = self.origin.read(self.path).await? else {
+            let trail = taker.trail().filter(|_| tries == 1);
+            let Some((validator, body, trail)) = self.open(trail).await? else {
                 return Ok(Got::Absent);
             };
             if taker.has(&validator) {
@@ -201,7 +226,7 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
                 |it: &Validator| Got::Banned(Ban::of(self.path, it.time(self.source), it.bytes));
             validator.bytes.map_or(Ok(()), |it| taker.admit(it, true))?;
             let streams = taker.streams(&validator);
-            let (file, rest) = match self.take(&validator, body, streams, taker).await {
+            let (file, rest) = match self.take(&validator, body, trail, streams, taker).await {
                 Err(Stop::Fabric(error)) if error.is_takedown() => return Ok(banned(&validator)),
                 taken => taken?,
             };
@@ -215,17 +240,74 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
             };
             let is_banned = rest.iter().any(|it| self.datasets.0.knows_ban(&it.hash))
                 || self.datasets.0.is_banned(file.ban()).await?;
-            return Ok(if is_banned { banned(&validator) } else { Got::File(validator, file, rest) });
+            return Ok(if is_banned {
+                banned(&validator)
+            } else {
+                Got::File(validator, file, rest)
+            });
         }
         let cause = "changed at the origin while it was read, or came cut short";
         Err(Fault::new(format!("{} {cause}", shown(self.path))).into())
+    }
+
+    /// Gives a body, with its trail if it can have one. What that has noted comes from the fabric.
+    async fn open(&self, known: Option<&Trail>) -> Result<Option<Opened<'_>>, Fault> {
+        let trail_of = |it: &Validator| Trail::of(self.path, self.source, it);
+        if let Some(known) = known
+            && let Some((validator, rest)) = self.origin.read_from(self.path, known.stored).await?
+            && trail_of(&validator).is_some_and(|it| it.is_of_same_file(known))
+        {
+            let body = known.read(self.datasets, self.window / 4).chain(rest).boxed();
+            return Ok(Some((validator, body, Some(known.clone()))));
+        }
+        let Some((validator, body)) = self.origin.read(self.path).await? else { return Ok(None) };
+        let trail = trail_of(&validator);
+        Ok(Some((validator, body, trail)))
+    }
+
+    /// Stores a body's chunks, and leaves a trail if the taker wants one.
+    async fn keep(
+        &self,
+        chunks: BoxStream<'_, Result<Cut, Stop>>,
+        trail: Option<Trail>,
+        taker: &impl Taker,
+    ) -> Result<(), Stop> {
+        let Some((mut blazer, tell)) = trail.map(Blazer::new).zip(taker.on_trail()) else {
+            let stored = |hash, bytes, is_piece| taker.on_stored(hash, bytes, is_piece);
+            return store(self.datasets, self.pin, chunks, self.window, &stored).await;
+        };
+        let mut noted = blazer.trail.stored;
+        let chunks = chunks.try_filter(move |it| {
+            let is_noted = it.is_piece && noted > 0;
+            noted = noted.saturating_sub(if is_noted { it.bytes.len() as u64 } else { 0 });
+            core::future::ready(!is_noted)
+        });
+        let mut stored = storing(self.datasets, self.pin, chunks.boxed(), self.window);
+        let mut stride = pin!(self.datasets.0.sleep(STRIDE));
+        loop {
+            let is_due = match select(stride.as_mut(), stored.try_next()).await {
+                Either::Left(_) => true,
+                Either::Right((next, _)) => {
+                    let Some((hash, bytes, is_piece)) = next? else { return Ok(()) };
+                    taker.on_stored(hash, bytes, is_piece)?;
+                    is_piece && blazer.add(hash, bytes)
+                }
+            };
+            if is_due {
+                if blazer.note(self.datasets, self.pin).await? {
+                    tell(blazer.trail.clone());
+                }
+                stride.set(self.datasets.0.sleep(STRIDE));
+            }
+        }
     }
 
     /// Reads a body to its end.
     async fn take(
         &self,
         validator: &Validator,
-        body: Body,
+        body: BoxStream<'_, Result<Bytes, Fault>>,
+        trail: Option<Trail>,
         streams: bool,
         taker: &impl Taker,
     ) -> Result<(File, Vec<Cut>), Stop> {
@@ -239,9 +321,7 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
                 file.write(&bytes, &mut cut)?;
                 Ok::<_, Stop>(stream::iter(cut.0).map(Ok))
             });
-            let stored = |hash, bytes, is_piece| taker.on_stored(hash, bytes, is_piece);
-            let chunks = chunks.try_flatten().boxed();
-            let reading = store(self.datasets, self.pin, chunks, self.window, &stored);
+            let reading = self.keep(chunks.try_flatten().boxed(), trail, taker);
             // A reader of a range need not wait for the end of the file.
             let confirming = async {
                 let (mut pause, mut is_same) = (FIRST_LOOK, streams);

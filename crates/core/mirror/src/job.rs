@@ -5,8 +5,9 @@
 //! that tree when the pass began, unless a file came and went between two looks.
 
 use crate::fetch::Ban;
-use crate::{Fault, Plan, Slice, Sliced};
-use alloc::{boxed::Box, format, string::String};
+use crate::{Fault, Plan, Slice, Sliced, Trail};
+use alloc::{boxed::Box, format, string::String, vec::Vec};
+use percent_encoding::percent_decode_str;
 use selvedge_dataset::catalog::{Commit, Draft};
 use selvedge_dataset::{Error, Node};
 use selvedge_role::stored;
@@ -55,6 +56,8 @@ pub(crate) struct Job {
     /// About how much room its chunks take, those of files that it has replaced included.
     #[serde(default)]
     new_bytes: u64,
+    #[serde(default)]
+    trails: Vec<Trail>,
 }
 
 /// What follows a slice.
@@ -93,7 +96,8 @@ impl Job {
     /// With `is_afresh` it takes nothing over from the `base`.
     pub fn new(draft: Draft, base: Option<Node>, is_afresh: bool) -> Job {
         let root = base.filter(|_| !is_afresh);
-        let (after, changed, has_fresh, oldest, progress, reported, new_bytes) = Default::default();
+        let (after, changed, has_fresh, oldest, progress, reported, new_bytes, trails) =
+            Default::default();
         Job {
             draft,
             base,
@@ -106,6 +110,7 @@ impl Job {
             progress,
             reported,
             new_bytes,
+            trails,
         }
     }
 
@@ -138,28 +143,34 @@ impl Job {
             epoch,
             quota: self.draft.quota,
             may_shrink,
+            trails: self.trails.clone(),
             banned: banned.into(),
         }
     }
 
     /// Counts what the present slice has stored so far. Gives the wait until the next poll, unless it has ended.
     pub fn count(&mut self, sliced: &Sliced) -> Option<Duration> {
+        sliced.trails.iter().for_each(|it| it.clone().join(&mut self.trails));
         // A new owner's count begins again.
         self.progress.stored_bytes += sliced.stored_bytes.saturating_sub(self.reported);
         self.reported = if sliced.pause_ms.is_some() { sliced.stored_bytes } else { 0 };
         sliced.pause_ms.map(Duration::from_millis)
     }
 
-    pub fn take(&mut self, plan: &Plan, sliced: Sliced, may_shrink: bool) -> Next {
+    pub fn take(&mut self, plan: &Plan, mut sliced: Sliced, may_shrink: bool) -> Next {
         self.progress.compared += sliced.compared;
         self.progress.fetched += sliced.fetched;
         self.new_bytes += sliced.new_bytes;
         self.before = sliced.root.filter(|_| self.before == self.root && sliced.changed.is_none());
-        self.changed = sliced.changed.or(self.changed.take());
+        self.changed = sliced.changed.take().or(self.changed.take());
         self.root = sliced.root;
         self.has_fresh |= sliced.has_fresh;
         self.oldest = self.oldest.into_iter().chain(sliced.oldest).min();
         self.after = sliced.after.clone().unwrap_or_default();
+        // After a fault the origin may no longer resume.
+        let is_ahead =
+            |it: &Trail| percent_decode_str(&it.path).gt(percent_decode_str(&self.after));
+        self.trails.retain(|it| sliced.goes_on() && is_ahead(it));
         let quota = self.draft.quota;
         let next = match sliced.fault {
             Some(fault) if let Some(ruin) = sliced.ruin => Next::GiveUp(fault, ruin),
@@ -168,7 +179,10 @@ impl Job {
             None => self.end_pass(plan, may_shrink),
         };
         // Half is for the tree, and half for files that have changed, or that it has twice.
-        if !matches!(next, Next::Slice(_) | Next::Retry(..)) || quota == 0 || self.new_bytes / 2 <= quota {
+        if !matches!(next, Next::Slice(_) | Next::Retry(..))
+            || quota == 0
+            || self.new_bytes / 2 <= quota
+        {
             return next;
         }
         let why = match next {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `origin` | What is asked of an origin, and how a tree remembers its validators |
 //! | `fetch` | Reading one file, and judging its body |
+//! | `trail` | How far a long download has come, for another owner |
 //! | `slice` | A few seconds of comparing a tree with the origin, and of fetching what differs |
 //! | `job` | What follows a slice: another, a commit, or a refusal |
 //! | `role` | The role that keeps a mirror's schedule and progress, and commits |
@@ -27,6 +28,7 @@ mod reader;
 mod role;
 mod slice;
 mod stock;
+mod trail;
 
 pub use errand::{Changes, Edition, Errand, Note, Order, Report, Survey, Terms};
 pub use index::{Index, IndexRef};
@@ -36,6 +38,7 @@ pub use reader::{Found, Reader, Until, is_partial, reopen};
 pub use role::{Mirror, MirrorRef, Plan, Status};
 pub use slice::{Meter, Slice, Sliced};
 pub use stock::{Held, Standing, Stretch};
+pub use trail::Trail;
 
 /// The name of the resource that is given a [`Slice`] until it answers with what [`Slice::run`] gives.
 /// Till then it answers with [`Slice::under_way`]. Another slice, or `None`, ends that one.

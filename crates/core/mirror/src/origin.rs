@@ -78,6 +78,8 @@ pub struct Validator {
     pub is_fresh: bool,
     /// Whether the body that comes with it would end in the same way if it were cut short.
     pub may_be_cut: bool,
+    /// Whether that body can be had from any byte on.
+    pub may_resume: bool,
 }
 
 impl Validator {
@@ -139,4 +141,13 @@ pub trait Origin: Sync {
         &self,
         path: &[u8],
     ) -> impl Future<Output = Result<Option<(Validator, Body)>, Fault>> + Send;
+
+    /// The same, without the `first` bytes. The body is of use only if it [may resume](Validator::may_resume).
+    fn read_from(
+        &self,
+        _path: &[u8],
+        _first: u64,
+    ) -> impl Future<Output = Result<Option<(Validator, Body)>, Fault>> + Send {
+        async { Ok(None) }
+    }
 }

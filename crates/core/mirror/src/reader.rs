@@ -31,7 +31,6 @@ const WISHES: u32 = 6;
 /// S3's limit on a key.
 const PATH_BYTES: usize = 1024;
 
-
 /// A reader of one path. `role` calls the mirror's role, which takes only peers and the admin.
 #[derive(Clone)]
 #[allow(missing_docs)]

@@ -229,7 +229,8 @@ impl Mirror {
         let passes = job.progress.passes;
         let next = job.take(plan, sliced, self.may_shrink);
         let has_passed = job.progress.passes > passes;
-        let is_further = matches!(next, Next::Slice(_) | Next::Retry(_, true)) && !job.is_restless();
+        let is_further =
+            matches!(next, Next::Slice(_) | Next::Retry(_, true)) && !job.is_restless();
         if is_further || matches!(next, Next::Commit(_)) {
             (self.faults, self.moved_ms) = (0, cx.now_ms());
         }

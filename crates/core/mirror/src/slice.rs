@@ -5,7 +5,7 @@
 
 use crate::fetch::{Ban, Cut, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::job::Ruin;
-use crate::{Fault, Listed, Origin, Source, Validator};
+use crate::{Fault, Listed, Origin, Source, Trail, Validator};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{boxed::Box, format, string::String, string::ToString, vec::Vec};
 use core::pin::{Pin, pin};
@@ -55,6 +55,9 @@ pub struct Slice {
     /// Whether one sign that a file is gone is enough.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) may_shrink: bool,
+    /// How far earlier owners' downloads have come. These alone may change from poll to poll.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) trails: Vec<Trail>,
     /// The files that earlier slices have found taken down.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) banned: Vec<Ban>,
@@ -140,6 +143,9 @@ pub struct Sliced {
     /// The files that it has found taken down.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) banned: Vec<Ban>,
+    /// How far its downloads have come since the last poll.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) trails: Vec<Trail>,
     /// Set if it has not ended, to the wait until it is to be asked for again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) pause_ms: Option<u64>,
@@ -289,6 +295,7 @@ struct Visit<'a> {
     old: Option<&'a Entry>,
     /// What the origin may have there that is.
     ban: Option<Ban>,
+    on_trail: &'a (dyn Fn(Trail) + Sync),
 }
 
 impl Taker for Visit<'_> {
@@ -298,6 +305,15 @@ impl Taker for Visit<'_> {
 
     fn ban(&self) -> Option<Ban> {
         self.ban
+    }
+
+    fn trail(&self) -> Option<&Trail> {
+        let is_its = |it: &&Trail| percent_decode_str(&it.path).eq(self.path.iter().copied());
+        self.slice.trails.iter().find(is_its)
+    }
+
+    fn on_trail(&self) -> Option<&(dyn Fn(Trail) + Sync)> {
+        Some(self.on_trail)
     }
 
     fn admit(&self, bytes: u64, is_stated: bool) -> Result<(), Stop> {
@@ -324,8 +340,9 @@ impl Slice {
         origin: &impl Origin,
         cuts: Cuts,
         meter: &Meter,
+        on_trail: &(dyn Fn(Trail) + Sync),
     ) -> Sliced {
-        let mut sliced = match self.try_run(datasets, origin, cuts, meter).await {
+        let mut sliced = match self.try_run(datasets, origin, cuts, meter, on_trail).await {
             Ok(sliced) => sliced,
             Err(Stop::Origin(fault)) => self.failed(fault),
             Err(Stop::Excess(fault)) => Sliced { ruin: Some(Ruin::Refused), ..self.failed(fault) },
@@ -339,9 +356,19 @@ impl Slice {
     }
 
     /// What is said of it while it runs. The role asks again after `pause`.
-    pub fn under_way(&self, meter: &Meter, pause: Duration) -> Sliced {
+    pub fn under_way(&self, meter: &Meter, trails: Vec<Trail>, pause: Duration) -> Sliced {
         let stored_bytes = meter.stored_bytes.load(Relaxed);
-        Sliced { stored_bytes, pause_ms: Some(pause.as_millis() as u64), ..Sliced::default() }
+        Sliced {
+            stored_bytes,
+            trails,
+            pause_ms: Some(pause.as_millis() as u64),
+            ..Sliced::default()
+        }
+    }
+
+    /// Whether `poll` asks for this one.
+    pub fn is_asked_by(&self, poll: &Slice) -> bool {
+        *self == Slice { trails: self.trails.clone(), ..poll.clone() }
     }
 
     /// Whether nothing that the origin has said before may be used.
@@ -365,6 +392,7 @@ impl Slice {
         origin: &impl Origin,
         cuts: Cuts,
         meter: &Meter,
+        on_trail: &(dyn Fn(Trail) + Sync),
     ) -> Result<Sliced, Stop> {
         let (after, is_full) =
             (Vec::from_iter(percent_decode_str(&self.after)), AtomicBool::new(false));
@@ -399,7 +427,11 @@ impl Slice {
                 }
             };
             let (Place::Gone(path) | Place::Listed(Listed { path, .. }, _)) = &place;
-            (number, Some(path.clone()), self.visit(datasets, origin, cuts, meter, place).await)
+            (
+                number,
+                Some(path.clone()),
+                self.visit(datasets, origin, cuts, meter, on_trail, place).await,
+            )
         };
         let mut tally = Tally::default();
         // A small file's chunks are stored while the next files are read.
@@ -428,6 +460,7 @@ impl Slice {
         origin: &impl Origin,
         cuts: Cuts,
         meter: &Meter,
+        on_trail: &(dyn Fn(Trail) + Sync),
         place: Place,
     ) -> Result<(Ending, Vec<Cut>), Stop> {
         let (Listed { path, validator }, old) = match place {
@@ -445,7 +478,7 @@ impl Slice {
         });
         let (path, source) = (&path, &self.source);
         let ban = Ban::among(&self.banned, path);
-        let mut visit = Visit { slice: self, meter, path, old: None, ban };
+        let mut visit = Visit { slice: self, meter, path, old: None, ban, on_trail };
         if let Some((old, had)) = old.as_deref().filter(|it| it.modified.nanos > 0).zip(had) {
             match datasets.0.is_banned(File::ban_of(had)).await? {
                 true => visit.ban = Ban::of(path, old.modified, Some(old.kind.totals().bytes)),
@@ -497,7 +530,8 @@ impl Slice {
         let after = done.checked_sub(1).map_or(self.after.clone(), |last| escape(&paths[&last]));
         let after = (!is_over || fault.is_some()).then_some(after);
         let (fault, compared) = (fault.map(|it| it.1), done as u64);
-        let mut sliced = Sliced { root: self.root, after, fault, compared, banned, ..Sliced::default() };
+        let mut sliced =
+            Sliced { root: self.root, after, fault, compared, banned, ..Sliced::default() };
         if changes.is_empty() {
             return Ok(sliced);
         }

@@ -387,7 +387,10 @@ impl Stock {
             self.unwanted += fetch.report.stored_bytes;
         }
         self.last += 1;
-        self.put(cx, &Record { number: self.last, asked: Some(id), checked_ms: cx.now_ms(), ..record })
+        self.put(
+            cx,
+            &Record { number: self.last, asked: Some(id), checked_ms: cx.now_ms(), ..record },
+        )
     }
 
     /// Has each file checked at its next read, and a commit made.
@@ -444,7 +447,8 @@ impl Stock {
                 ORDERS.insert(cx, &id, &fetch);
             }
             let Fetch { path, had, report, pieces, .. } = fetch;
-            let (pin, ban) = (Some(draft.pin), RECORDS.get(cx, &key_of(&path))?.and_then(|it| it.ban));
+            let (pin, ban) =
+                (Some(draft.pin), RECORDS.get(cx, &key_of(&path))?.and_then(|it| it.ban));
             orders.push(Order { id, path, pin, had, ban, coming: report.coming, pieces });
         }
         orders.extend(checks::running(cx)?);
@@ -478,7 +482,9 @@ impl Stock {
         fetch.report = report;
         ORDERS.insert(cx, &id, &fetch);
         Ok(match fetch.report.ending {
-            None | Some(Ending::Same | Ending::Failed(_) | Ending::Refused(_)) => fetch.report.ending,
+            None | Some(Ending::Same | Ending::Failed(_) | Ending::Refused(_)) => {
+                fetch.report.ending
+            }
             Some(Ending::Absent | Ending::Folder | Ending::Banned) if fetch.had.is_none() => {
                 fetch.report.ending
             }

@@ -109,7 +109,7 @@ impl Simulated {
         let bytes = self.0.state().states_sizes.then(|| content(number).len() as u64);
         let modified = self.misbehaves(10).then_some(3);
         let (tag, may_be_cut) = (Some(number.to_string()), bytes.is_none());
-        Validator { tag, bytes, modified, may_be_cut, is_fresh: false }
+        Validator { tag, bytes, modified, may_be_cut, ..Validator::default() }
     }
 
     fn misbehaves(&self, one_in: u64) -> bool {
@@ -195,7 +195,8 @@ impl Mirrors {
                 let Some((ticket, slice)) = self.state().asked.clone() else { continue };
                 let hidden = origin.choose_hidden(&slice).await;
                 self.state().hidden = hidden;
-                let sliced = slice.run(&datasets, &origin, Cuts::TINY, &Meter::of(&slice)).await;
+                let sliced =
+                    slice.run(&datasets, &origin, Cuts::TINY, &Meter::of(&slice), &drop).await;
                 let mut state = self.state();
                 state.answered = Some((ticket, serde_json::to_vec(&sliced).expect("JSON").into()));
                 state.asked.take_if(|it| it.0 == ticket);
