@@ -1,4 +1,4 @@
-"""What a mirror promises about its orders, its old copies, its runs and files that are taken down."""
+"""What a mirror promises about its orders, its old copies, its runs and takedowns."""
 
 import random
 import threading
@@ -37,6 +37,7 @@ def test_a_whole_mirrors_files_make_room_and_its_versions_stay(
     fabric: Fabric, origin: Slow
 ) -> None:
     origin.files = {f"{it:03}": random.randbytes(1000) for it in range(600)}
+    origin.hook = lambda _: False
     ask(fabric, "mirror", "add", "obs", origin.url, "--public")
     ask(fabric, "mirror", "sync", "obs")
     add(fabric, origin.url, "--max-size=5000")
@@ -127,7 +128,7 @@ def test_a_run_at_an_origin_that_never_rests_ends(fabric: Fabric, origin: Slow, 
         if request.path == "/":
             origin.files["large"] = random.randbytes(700_000)
 
-    origin.hook = change
+    origin.files, origin.hook = {}, change
     ask(fabric, "mirror", "add", "obs", origin.url, f"--quota={quota}")
     assert "has not stood still" in run(fabric, "mirror", "sync", "obs").stderr
     until(lambda: not ask(fabric, "mirror", "list")["mirrors"][0]["progress"])

@@ -18,6 +18,6 @@ A file that took longer than its line held never arrived. Redirected requests pa
 
 **Cost.** A running mirror takes a few turns of its role each second. A whole mirror has six bodies under way at once, not seven, which leaves one to another mirror of that host. A role that is stalled for ten seconds begins its files again.
 
-**Still open.** A failover begins the files under way again, since the cutter's state is only in memory. Slow bodies that can't resume can fill one host's turns.
+**Still open.** Slow bodies that can't resume can fill one host's turns.
 
 **Tests.** `test_hostile_origins.py`, and the test of `budget.rs`.
