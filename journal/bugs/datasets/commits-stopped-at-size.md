@@ -20,6 +20,12 @@
 
 **Cost.** Publishing a tree again takes one request for each chunk, where it took under 80 in all. A commit keeps its parent's holes. A writer that dies in line holds the others up for 3 s.
 
+**Measured** once each, with a debug build on four cores that other work also used. With 100,000 chunks, commits took at most 0.13 s after a restart. A commit of 60,000 files ended in 16 s beside a writer, all of whose commits stood. At 6 commits a second, none failed after a pause of 4 s.
+
+## Still open
+
+At 20 a second those cores fell behind with no fault. The line then passed 5 to 9 commits a second, though one alone took 30 ms. So a backlog may still keep itself going. The cause is unknown. The waiters' questions and the walks that retries' dead pages begin are the suspects.
+
 **Not done.** A walk's audit still begins again with each new owner. The line takes one edit at a time, so a dataset takes fewer commits a second the further its writers are.
 
 **Tests.** `edits.rs` among the simulated tests and the trees', and `a_publication_mends_a_hole_that_no_holder_has_met`. The simulated large edit is timed from its commit: its upload shares one client with the writer, and took five times as long as alone.
