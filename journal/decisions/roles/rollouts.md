@@ -6,7 +6,7 @@ In a trial, shipping to 12 peers took a hand-written loop of 48 steps, which wou
 
 One stock role has the plan. Hosts report to it, and read their part from the answer. It sends nothing and has no timer, so a failover of its owner needs no code.
 
-- **A turn needs every slot to have three copies,** by a report of the last 3 s. A host that restarts all its peers can't report, and looks like one that has lost power. Waiting for it by name would stop the rollout at each dead host, and going on after a timeout would take a second holder. With this rule a silent host needs no verdict.
+- **A turn needs every slot to have three copies,** by a report of the last 3 s. A host that restarts all its peers can't report, and looks like one that has lost power. Waiting for it by name would stop the rollout at each dead host, and going on after a timeout would take a second holder. That was taken to mean that a silent host needs no verdict, which [was wrong](../../bugs/operators/rollouts-decided-by-silence.md).
 - **So a site that loses power stops the rollout** until it is back or its slots are repaired. Going on with sites that share no slot with it was not built: among 60 sites, nearly every pair shares one.
 - **A host that can't fetch the program is passed over,** unless it is in the canary. Otherwise one full disk would stop every site after it.
 - **`undo` skips that wait for hosts that don't serve,** since the bad build may be why slots are short.
@@ -104,4 +104,3 @@ The rests after late fellows probably still rule there. No run of the old build 
 ## Not done
 
 - Replaying captured turns on the new build before it is shipped, which would find a migration's bugs while it can still be undone.
-- A metric for a halted rollout. Only the role knows of it.

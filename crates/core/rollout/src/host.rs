@@ -3,11 +3,14 @@
 use alloc::{string::String, vec::Vec};
 use selvedge_role::stored;
 use selvedge_role::tally::Tally;
+use selvedge_view::View;
 
-/// A host that has been silent for so long takes no turn, and holds up none.
+/// A host that has been silent for so long is given no turn.
 const AWAY_MS: u64 = 20_000;
 /// An older report begins no turn and no switch.
-const FRESH_MS: u64 = 3_000;
+pub(crate) const FRESH_MS: u64 = 3_000;
+/// A report names no more peers that are down.
+const MOST_DOWN: usize = 1024;
 
 /// The totals of a method's runs that tell one build from another.
 #[stored(closed, crate = selvedge_role)]
@@ -118,6 +121,52 @@ pub struct Report {
     pub has_resumed: bool,
     /// The runs on its peers since they took this release, or since a trial of it was resumed.
     pub methods: Vec<Runs>,
+    /// The serial of the release that it would go back to.
+    #[serde(default)]
+    pub base: u64,
+    /// Whether its peers run the host's own program, whatever serial that stands for.
+    #[serde(default)]
+    pub is_own: bool,
+    /// Whether the rest is about the finished release, which it needs before the open trial.
+    #[serde(default)]
+    pub is_catching_up: bool,
+    /// Whether one of its peers has yet to take its roles back.
+    #[serde(default)]
+    pub is_settling: bool,
+    /// Its peers that were removed, or are down and hold nothing.
+    #[serde(default)]
+    pub idle: Vec<String>,
+    /// The fabric's members that are down. The role does not keep this.
+    #[serde(default)]
+    pub down: Vec<String>,
+    /// How many members the fabric has.
+    pub members: Option<usize>,
+}
+
+impl Report {
+    /// Adds what `view` shows. The peer that passes it on does this, since a host has no view.
+    pub fn witness(&mut self, view: &View) {
+        let own = || {
+            let member = |it| view.find(it).and_then(|id| Some((id, view.member(id)?)));
+            self.peers.iter().filter_map(move |it| member(it.as_str()))
+        };
+        self.is_settling = own().any(|(_, it)| it.is_returning() && view.may_settle(it));
+        let idle = own().filter(|(id, it)| !it.is_up() && view.slots_of(*id).len() == 0);
+        self.idle = idle.map(|it| it.1.name.as_str().into()).collect();
+        let down = view.members().filter(|it| !it.1.is_up()).take(MOST_DOWN);
+        self.down = down.map(|it| it.1.name.as_str().into()).collect();
+        self.members = Some(view.roster_len());
+    }
+
+    /// Whether no process of a trial is left there.
+    pub(crate) fn is_back(&self, finished: u64, attempt: u64) -> bool {
+        // A host that has yet to hear of the order may be about to take the trial, and a process that
+        // is stopping can still run away.
+        self.runs <= finished.max(self.base)
+            && !self.is_mixed
+            && !self.is_replacing
+            && self.attempt == attempt
+    }
 }
 
 /// What the role knows of a host.
@@ -130,12 +179,19 @@ pub struct Host {
     pub seen_ms: u64,
     /// Its last `methods` from before the trial.
     pub before: Vec<Runs>,
+    /// The finished release in whose place its operator has put another build, and that build.
+    pub stand_in: Option<(u64, String)>,
 }
 
 impl Host {
     /// Whether it has been silent for a while.
     pub fn is_away(&self, now_ms: u64) -> bool {
         now_ms.abs_diff(self.seen_ms) > AWAY_MS
+    }
+
+    /// Whether its peers have all stopped, if these are `down`.
+    pub(crate) fn is_down(&self, down: &[String]) -> bool {
+        self.report.peers.iter().all(|it| down.contains(it) || self.report.idle.contains(it))
     }
 
     pub(crate) fn is_fresh(&self, now_ms: u64) -> bool {

@@ -23,12 +23,12 @@ const RULES: [Rule; 2] = [
 ];
 
 /// Says why the trial must halt, if it must. Only reports about this `attempt` count.
-pub(crate) fn judge(trial: &Trial, attempt: u64, hosts: &[Host]) -> Option<String> {
+pub(crate) fn judge(trial: &mut Trial, attempt: u64, hosts: &[Host]) -> Option<String> {
     let (serial, mut new, mut old) = (trial.release.serial(), Vec::new(), Vec::new());
     let is_switch = hosts.iter().any(|it| it.awaits_switch(attempt));
     for Host { report, before, .. } in hosts {
         before.iter().for_each(|it| it.add_to(&mut old));
-        if report.attempt != attempt {
+        if report.attempt != attempt || report.is_catching_up {
             continue;
         }
         match (&report.trouble, &report.change) {
@@ -37,8 +37,9 @@ pub(crate) fn judge(trial: &Trial, attempt: u64, hosts: &[Host]) -> Option<Strin
                 return Some(format!("on {}, {why}", report.name));
             }
             (_, Some(Change::Migrates(what) | Change::Drops(what) | Change::Switches(what)))
-                if !trial.may_migrate =>
+                if !trial.may_migrate && !trial.consented.contains(what) =>
             {
+                trial.asks = Some(what.clone());
                 return Some(format!(
                     "{what}; if that is meant, go on with `rollout resume --allow-migration`"
                 ));

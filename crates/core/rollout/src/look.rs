@@ -16,6 +16,8 @@ pub struct Look {
     pub site: String,
     /// Whether its view lists it as up.
     pub is_up: bool,
+    /// Whether that lists this very process, and a majority is in reach.
+    pub is_in: bool,
     /// How many peers that view lists so.
     pub fabric_up: usize,
     /// Whether it serves, and has caught up.
@@ -52,6 +54,7 @@ impl Look {
             process,
             site: status.site.into(),
             is_up: me.is_some_and(|(view, me)| view.is_up(me)),
+            is_in: status.admitted && status.majority,
             fabric_up: status.peers_up,
             is_ready: status.ready,
             is_crowded,

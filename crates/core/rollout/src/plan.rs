@@ -31,14 +31,29 @@ pub struct Trial {
     pub canary: String,
     /// How long that runs it alone.
     pub soak_ms: u64,
-    /// Whether it may raise the version of a kind.
+    /// Whether an operator has consented beforehand to whatever it changes.
     pub may_migrate: bool,
+    /// The changes that an operator has been shown, and has consented to.
+    #[serde(default)]
+    pub consented: Vec<String>,
+    /// The change for which it has halted.
+    pub asks: Option<String>,
     /// How far it has come.
     pub phase: Phase,
-    /// When the whole canary had taken it.
+    /// When the canary was last seen to serve with it, up to the end of the soak.
     pub soaks_since_ms: Option<u64>,
+    /// For how long it had served by then.
+    pub soaked_ms: Option<u64>,
+    /// Whether the soak has ended with no method run there.
+    #[serde(default)]
+    pub is_untried: bool,
     /// Since when only long requests have kept a switch waiting.
     pub lingers_since_ms: Option<u64>,
+    /// The migration that it has begun, or a trial that it has replaced.
+    pub raises: Option<String>,
+    /// The sites that may run a build with that migration.
+    #[serde(default)]
+    pub raised_at: Vec<String>,
     /// What it may have migrated, once two holders of a role could have had it.
     pub has_migrated: Option<String>,
     /// The builds that hosts have reported for it.
@@ -55,6 +70,9 @@ pub struct Turn {
     pub hosts: Vec<String>,
     /// When it began.
     pub since_ms: u64,
+    /// Whether it is for the finished release, though a trial is open.
+    #[serde(default)]
+    pub is_to_catch_up: bool,
 }
 
 /// All that a host needs to know.
@@ -75,6 +93,12 @@ pub struct Plan {
     pub switch_ms: Option<u64>,
     /// In an answer, when that was given.
     pub now_ms: u64,
+    /// In an answer, the asker's [idle](crate::Report::idle) peers.
+    #[serde(default)]
+    pub idle: Vec<String>,
+    /// In an answer, whether operators have put the asker's own build in the place of `finished`.
+    #[serde(default)]
+    pub stands_in: bool,
 }
 
 impl Plan {
@@ -91,6 +115,11 @@ impl Plan {
     /// That release's serial, or 0.
     pub fn target_serial(&self) -> u64 {
         self.target().map_or(0, Signed::serial)
+    }
+
+    /// The finished release's serial, or 0.
+    pub fn finished_serial(&self) -> u64 {
+        self.finished.as_ref().map_or(0, Signed::serial)
     }
 
     /// Whether this host may restart its peers now.

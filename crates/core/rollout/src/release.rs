@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Release {
     /// The id of the only fabric that may run it.
     pub fabric: u64,
-    /// Its signer's wall clock. A later release has a higher one.
+    /// Its signer's wall clock, or one more than the last release's if that is higher.
     pub serial: u64,
     /// At most one for each processor.
     pub programs: Vec<Program>,
@@ -109,7 +109,8 @@ pub struct Description {
     pub kinds: BTreeMap<String, u32>,
 }
 
-/// What a build does that needs an operator's consent.
+/// What a build does that needs an operator's consent. The gravest gives the variant, and the text
+/// names all.
 #[stored(crate = selvedge_role)]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -127,33 +128,31 @@ impl Description {
         if self.wire_version < old.wire_version || self.rules < old.rules {
             return Err("the program is of an earlier release of Selvedge".into());
         }
-        let mut change = None;
+        let (mut parts, mut migrates) = (Vec::new(), false);
         for (kind, from) in &old.kinds {
             match self.kinds.get(kind) {
                 Some(to) if to < from => {
                     return Err(format!("the program has version {to} of {kind}, below {from}"));
                 }
                 Some(to) if to > from => {
-                    let what = format!("the program migrates {kind} from version {from} to {to}");
-                    change = Some(Change::Migrates(what));
+                    parts.push(format!("migrates {kind} from version {from} to {to}"));
+                    migrates = true;
                 }
                 Some(_) => {}
-                None => drop(
-                    change
-                        .get_or_insert(Change::Drops(format!("the program lacks the kind {kind}"))),
-                ),
+                None => parts.push(format!("lacks the kind {kind}")),
             }
         }
-        if self.is_of_later_release(old) {
-            let besides = match change {
-                Some(Change::Migrates(what) | Change::Drops(what)) => format!("{what}, and "),
-                _ => String::new(),
-            };
-            let what = "the program is of a later release of Selvedge, so all hosts will take it \
-                at once, and only a copy of their folders leads back";
-            change = Some(Change::Switches(besides + what));
-        }
-        Ok(change)
+        let change = if self.is_of_later_release(old) {
+            let what = "is of a later release of Selvedge, so all hosts will take it at once, and \
+                only a copy of their folders leads back";
+            parts.push(what.into());
+            Change::Switches
+        } else if migrates {
+            Change::Migrates
+        } else {
+            Change::Drops
+        };
+        Ok((!parts.is_empty()).then(|| change(format!("the program {}", parts.join(", and ")))))
     }
 
     /// Whether its release of Selvedge comes after that of `old`.

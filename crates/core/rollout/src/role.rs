@@ -66,7 +66,7 @@ fn hosts(cx: &Context) -> Result<Vec<Host>> {
 #[role(kind = "program-rollout", crate = selvedge_role)]
 impl Rollout {
     /// Takes a host's state, and gives it the plan.
-    pub fn report(&mut self, cx: &mut Context, report: Report) -> Result<Plan> {
+    pub fn report(&mut self, cx: &mut Context, mut report: Report) -> Result<Plan> {
         check_caller(cx)?;
         let (now_ms, name) = (cx.now_ms(), report.name.clone());
         let mut host = HOSTS.get(cx, &name)?.unwrap_or_default();
@@ -83,13 +83,34 @@ impl Rollout {
         {
             (trial.phase, self.plan.attempt) = (Phase::Undoing, self.plan.attempt + 1);
         }
+        let finished = self.plan.finished_serial();
+        if let Some(trial) = self.plan.trial.as_mut().filter(|_| report.runs > finished)
+            && !matches!(trial.phase, Phase::Undoing | Phase::Undone)
+        {
+            // Repair may have given its site a second holder since its turn.
+            trial.note_holders(&report);
+        }
+        // A host that has lost its notes, or is new, can't tell an upgrade by hand from its first build.
+        let own = report.is_own.then(|| (finished, report.build.clone()));
+        let stands_in = own.is_some()
+            && report.runs < finished
+            && hosts(cx)?.iter().any(|it| it.stand_in == own);
+        if report.runs == finished {
+            host.stand_in = own;
+        }
+        let (down, idle) = (core::mem::take(&mut report.down), report.idle.clone());
         (host.report, host.seen_ms) = (report, now_ms);
         HOSTS.insert(cx, &name, &host);
         if now_ms.abs_diff(self.looked_ms) >= LOOK_EVERY_MS && self.is_worth_a_look(&host) {
             self.looked_ms = now_ms;
-            self.plan.advance(&hosts(cx)?, now_ms);
+            self.plan.advance(&hosts(cx)?, &down, now_ms);
         }
-        Ok(Plan { now_ms, ..self.plan.clone() })
+        if self.plan.is_turn_of(&name) {
+            // An order may end the turn before it says what it has done with it.
+            host.report.is_replacing = true;
+            HOSTS.insert(cx, &name, &host);
+        }
+        Ok(Plan { now_ms, idle, stands_in, ..self.plan.clone() })
     }
 
     /// The plan, and each host's last report.
@@ -101,7 +122,15 @@ impl Rollout {
         Ok(Status { plan: self.plan.clone(), hosts, now_ms: cx.now_ms(), ..Status::default() })
     }
 
-    /// Begins to ship `release`. It may take the place of one that is paused or halted.
+    /// Why the trial has halted, if it has.
+    pub fn halted_by(&self) -> Option<String> {
+        match &self.plan.trial.as_ref()?.phase {
+            Phase::Halted(why) => Some(why.clone()),
+            _ => None,
+        }
+    }
+
+    /// Begins to ship `release`. It may take the place of one that is paused, halted or being undone.
     pub fn start(
         &mut self,
         cx: &mut Context,
@@ -113,20 +142,23 @@ impl Rollout {
         let (hosts, now_ms) = (self.order(cx)?, cx.now_ms());
         let last = self.plan.trial.take();
         ensure!(
-            last.as_ref()
-                .is_none_or(|it| it.resumer.is_some()
-                    || !matches!(it.phase, Phase::Rolling | Phase::Undoing)),
+            last.as_ref().is_none_or(|it| it.phase != Phase::Rolling),
             "a rollout is under way: finish, pause or undo it first"
         );
         let earlier = last.iter().map(|it| &it.release).chain(&self.plan.finished);
         ensure!(
             release.serial() > earlier.map(Signed::serial).max().unwrap_or(0),
-            "the program was signed before that of the last rollout; check this machine's clock"
+            "the program was signed before that of the last rollout, so start it again"
         );
         for gone in hosts.iter().filter(|it| now_ms.saturating_sub(it.seen_ms) > FORGOTTEN_MS) {
             HOSTS.remove(cx, &gone.report.name);
         }
         let present = || hosts.iter().filter(|it| !it.is_away(now_ms)).map(|it| &it.report);
+        ensure!(
+            present().filter_map(|it| it.members).max().is_none_or(|it| it >= 3),
+            "a rollout needs three copies of every slot, and this fabric has fewer peers: replace \
+             each host's program by hand, and restart it"
+        );
         let size = |site: &&String| {
             present().filter(|it| it.site == **site).map(|it| it.peers.len()).sum::<usize>()
         };
@@ -138,9 +170,13 @@ impl Rollout {
             None => reject("no host follows rollouts; start them with `host --follow-rollouts`"),
         })?;
         let mut trial = Trial { release, canary, soak_ms, may_migrate, ..Trial::default() };
-        if let Some(last) = last.filter(|it| it.phase != Phase::Undone) {
-            trial.may_migrate |= last.has_migrated.is_some();
-            (trial.has_migrated, trial.builds) = (last.has_migrated, last.builds);
+        if let Some(last) = last {
+            // Consent to a migration that is under way covers a mended build with just that one.
+            let goes_on = !matches!(last.phase, Phase::Undoing | Phase::Undone);
+            trial.consented.extend(last.raises.clone().filter(|_| goes_on));
+            trial.raises = last.raises.filter(|_| goes_on);
+            (trial.has_migrated, trial.raised_at) = (last.has_migrated, last.raised_at);
+            trial.builds.extend(last.builds.into_iter().filter(|_| last.phase != Phase::Undone));
         }
         (self.plan.trial, self.plan.turn) = (Some(trial), None);
         Ok(())
@@ -157,12 +193,19 @@ impl Rollout {
         Ok(())
     }
 
-    /// Goes on after a pause or a halt, and forgives what caused that.
+    /// Goes on after a pause or a halt, and forgives what caused that. With no trial, it has the hosts
+    /// try again that could not run the finished release.
     pub fn resume(&mut self, cx: &mut Context, may_migrate: bool) -> Result {
-        self.order(cx)?;
+        let hosts = self.order(cx)?;
+        if self.plan.open_trial().is_none() && hosts.iter().any(|it| it.report.trouble.is_some()) {
+            return Ok(());
+        }
         let trial = self.open_trial()?;
-        trial.lingers_since_ms = None;
-        (trial.phase, trial.may_migrate) = (Phase::Rolling, trial.may_migrate || may_migrate);
+        (trial.phase, trial.lingers_since_ms) = (Phase::Rolling, None);
+        match trial.asks.take() {
+            Some(change) => trial.consented.extend(may_migrate.then_some(change)),
+            None => trial.may_migrate |= may_migrate,
+        }
         Ok(())
     }
 
@@ -188,7 +231,7 @@ impl Rollout {
     pub fn finish(&mut self, cx: &mut Context) -> Result {
         check_caller(cx)?;
         let hosts = hosts(cx)?;
-        self.plan.advance(&hosts, cx.now_ms());
+        self.plan.advance(&hosts, &[], cx.now_ms());
         if self.plan.trial.is_none() && self.plan.switch_ms.is_some() {
             return Ok(());
         }
@@ -197,7 +240,16 @@ impl Rollout {
         ensure!(trial.phase == Phase::Rolling, "the rollout has stopped: resume or undo it");
         ensure!(is_done, "some hosts have yet to take the program");
         self.plan.finished = self.plan.trial.take().map(|it| it.release);
-        self.plan.switch_ms = None;
+        (self.plan.switch_ms, self.plan.attempt) = (None, self.plan.attempt + 1);
+        Ok(())
+    }
+
+    /// Takes another signature for the finished release or the trial's, as a rotation needs.
+    pub fn sign_again(&mut self, cx: &mut Context, release: Signed) -> Result {
+        self.order(cx)?;
+        let trial = self.plan.trial.iter_mut().map(|it| &mut it.release);
+        let all = trial.chain(&mut self.plan.finished);
+        all.filter(|it| it.statement == release.statement).for_each(|it| *it = release.clone());
         Ok(())
     }
 }

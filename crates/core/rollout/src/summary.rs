@@ -84,7 +84,8 @@ impl Status {
 
     /// What it means for the members of `view`.
     pub fn summary(&self, view: &View) -> Summary {
-        let is_member = |it: &&Host| it.report.peers.iter().any(|it| view.find(it).is_some());
+        let is_listed = |name: &String| view.find(name).is_some() && !view.was_removed(name);
+        let is_member = |it: &&Host| it.report.peers.iter().any(is_listed);
         let members = || self.hosts.iter().filter(is_member);
         let followers =
             BTreeSet::from_iter(members().flat_map(|it| &it.report.peers).map(|it| &it[..]));
@@ -96,6 +97,8 @@ impl Status {
         }));
         let (done, all) = (hosts.iter().filter(|it| it.state == "done").count(), hosts.len());
         let (state, trial) = (self.state(), self.plan.trial.as_ref());
+        let is_untried = self.plan.open_trial().is_some_and(|it| it.is_untried);
+        let doubt = if is_untried { ". The canary ran no method in its soak" } else { "" };
         Summary {
             state,
             text: match state {
@@ -105,7 +108,7 @@ impl Status {
                                 from then on, use the new program for commands and native clients"
                     .into(),
                 _ => format!("{state}: {done} of {all} hosts run the build that they should"),
-            },
+            } + doubt,
             cause: match trial.map(|it| &it.phase) {
                 Some(Phase::Halted(why)) => Some(why.clone()),
                 _ => None,

@@ -1,18 +1,20 @@
 //! Whose turn it is to restart its peers.
 //!
-//! A turn begins only while every slot has three copies, and has no two holders of one slot. So
-//! nothing rests on a host's silence: one that is still restarting leaves slots short.
+//! A turn begins only while every slot has three copies, and has no two holders of one slot. It ends
+//! on its hosts' word, or once a view has their peers down. Silence ends none: a peer whose gateway is
+//! closed may count as a copy for minutes.
 
+use crate::host::FRESH_MS;
 use crate::judge::judge;
-use crate::{Change, Host, Phase, Plan, Report, Trouble, Turn};
+use crate::{Change, Host, Phase, Plan, Report, Trial, Trouble, Turn};
 use alloc::{format, string::String, vec::Vec};
 
 /// A host that is not ready so long after its turn began halts the trial.
 const LONGEST_TURN_MS: u64 = 15 * 60_000;
 
 impl Plan {
-    /// Judges the trial, and ends or begins a turn.
-    pub(crate) fn advance(&mut self, hosts: &[Host], now_ms: u64) {
+    /// Judges the trial, and ends or begins a turn. The peers in `down` are known to have stopped.
+    pub(crate) fn advance(&mut self, hosts: &[Host], down: &[String], now_ms: u64) {
         let (target, attempt) = (self.target_serial(), self.attempt);
         let present = Vec::from_iter(hosts.iter().filter(|it| !it.is_away(now_ms)));
         let canary = self.open_trial().map(|it| it.canary.clone());
@@ -23,10 +25,19 @@ impl Plan {
             ref trouble => trouble.is_some(),
         };
         let lacks = |it: &&Host| (it.report.runs != target || it.report.is_mixed) && !is_out(it);
-        let is_busy = |it: &&&Host| {
-            self.is_turn_of(&it.report.name) && (lacks(it) || !it.report.is_ready && !is_out(it))
+        let catches_up = |it: &&Host| {
+            it.report.is_catching_up && it.report.attempt == attempt && it.report.trouble.is_none()
         };
-        let busy = present.iter().find(is_busy).map(|it| &it.report.name);
+        let is_to_catch_up = self.turn.as_ref().is_some_and(|it| it.is_to_catch_up);
+        let is_busy = |it: &&Host| {
+            let has_work = if is_to_catch_up { catches_up(it) } else { lacks(it) };
+            match it.is_away(now_ms) {
+                true => !it.is_down(down),
+                false => has_work || !it.report.is_ready && !is_out(it),
+            }
+        };
+        let mut in_turn = hosts.iter().filter(|it| self.is_turn_of(&it.report.name));
+        let busy = in_turn.find(is_busy).map(|it| &it.report.name);
         let is_overdue = |it: &Turn| now_ms.saturating_sub(it.since_ms) > LONGEST_TURN_MS;
         let late = busy.filter(|_| self.turn.as_ref().is_some_and(is_overdue));
         self.waits_for = None;
@@ -36,20 +47,35 @@ impl Plan {
                 trial.phase = Phase::Halted(why);
             }
         }
-        if self.open_trial().is_some_and(|it| it.phase != Phase::Rolling) {
-            return self.turn = None;
-        } else if self.open_trial().is_some() && present.iter().any(|it| it.awaits_switch(attempt))
-        {
-            self.turn = None;
-            return self.waits_for = self.try_switch(&present, now_ms).err();
-        } else if busy.is_some() && late.is_none() {
+        let has_stopped = self.open_trial().is_some_and(|it| it.phase != Phase::Rolling);
+        let is_switch =
+            self.open_trial().is_some() && present.iter().any(|it| it.awaits_switch(attempt));
+        if busy.is_some() && late.is_none() && (is_to_catch_up || !has_stopped && !is_switch) {
             return;
         }
         self.turn = None;
-        let behind = Vec::from_iter(present.iter().copied().filter(lacks));
-        match self.choose(&present, &behind, now_ms) {
+        // An order ends a turn, but not the restart that it has begun.
+        let is_restarting = |it: &&Host| {
+            let is_recent = now_ms.abs_diff(it.seen_ms) < LONGEST_TURN_MS;
+            it.report.is_replacing && (!it.is_away(now_ms) || is_recent && !it.is_down(down))
+        };
+        let restarting = Vec::from_iter(hosts.iter().filter(is_restarting));
+        let stragglers = present.iter().copied().filter(catches_up);
+        let stragglers = Vec::from_iter(stragglers.filter(|it| it.report.is_prepared));
+        let next = if let Some(first) = stragglers.first() {
+            let next = stragglers.iter().filter(|it| it.report.site == first.report.site);
+            spare(next.copied().collect(), &present, &restarting, now_ms)
+        } else if has_stopped {
+            return;
+        } else if is_switch {
+            return self.waits_for = self.try_switch(&present, now_ms).err();
+        } else {
+            let behind = Vec::from_iter(present.iter().copied().filter(lacks));
+            self.choose(&present, &behind, &restarting, now_ms)
+        };
+        match next {
             Ok(next) if next.is_empty() => {}
-            Ok(next) => self.begin_turn(&next, now_ms),
+            Ok(next) => self.begin_turn(&next, hosts, now_ms),
             Err(why) => self.waits_for = Some(why),
         }
     }
@@ -59,33 +85,23 @@ impl Plan {
         &mut self,
         present: &[&Host],
         behind: &[&'h Host],
+        restarting: &[&Host],
         now_ms: u64,
     ) -> Result<Vec<&'h Host>, String> {
         let (target, attempt) = (self.target_serial(), self.attempt);
         let mut site = behind.first().map(|it| it.report.site.clone());
         match self.trial.as_mut() {
             Some(trial) if trial.phase == Phase::Rolling => {
-                let is_canary = |it: &&&Host| it.report.site == trial.canary;
-                let serves = |it: &&Host| it.report.runs == target && it.report.is_ready;
-                let has_soaked = |since: u64| now_ms.abs_diff(since) >= trial.soak_ms;
-                if behind.iter().any(|it| is_canary(&it)) {
-                    (site, trial.soaks_since_ms) = (Some(trial.canary.clone()), None);
-                } else if !trial.soaks_since_ms.is_some_and(has_soaked) {
-                    // Time counts only while it serves.
-                    let is_up = present.iter().filter(is_canary).any(serves);
-                    trial.soaks_since_ms = is_up.then(|| trial.soaks_since_ms.unwrap_or(now_ms));
-                    let what = if is_up { "to run it for a while" } else { "to come back" };
-                    return Err(format!("the canary {} {what}", trial.canary));
+                if behind.iter().any(|it| it.report.site == trial.canary) {
+                    site = Some(trial.canary.clone());
+                    (trial.soaks_since_ms, trial.soaked_ms) = (None, None);
+                } else {
+                    trial.soak(present, now_ms)?;
                 }
             }
             Some(trial) if trial.phase == Phase::Undoing => {
-                // A host that has yet to hear of the order may be about to take the trial, and a process
-                // that is stopping can still run away.
-                let is_back = |it: &Report| {
-                    it.runs <= target && !it.is_mixed && !it.is_replacing && it.attempt == attempt
-                };
                 trial.resumer = None;
-                if present.iter().all(|it| is_back(&it.report)) {
+                if present.iter().all(|it| it.report.is_back(target, attempt)) {
                     if present.iter().any(|it| it.report.has_resumed) {
                         trial.phase = Phase::Undone;
                     } else if let Some(first) = present.first().map(|it| &it.report.name) {
@@ -98,12 +114,14 @@ impl Plan {
             }
             _ => {}
         }
-        let is_prepared = |it: &Host| it.report.attempt == attempt && it.report.is_prepared;
+        let is_prepared = |it: &Host| {
+            it.report.attempt == attempt && it.report.is_prepared && !it.report.is_catching_up
+        };
         // Peers of a bad build may be why slots are short, so they go back without that wait.
-        let undone = self.trial.as_ref().filter(|_| self.open_trial().is_none());
+        let is_undone = self.trial.is_some() && self.open_trial().is_none();
         let is_broken = |it: &&&Host| {
-            undone
-                .is_some_and(|trial| it.report.runs == trial.release.serial() || it.report.is_mixed)
+            is_undone
+                && (it.report.runs > target || it.report.is_mixed)
                 && is_prepared(it)
                 && !it.report.is_ready
         };
@@ -111,32 +129,94 @@ impl Plan {
         let Some(site) = broken.map(|it| it.report.site.clone()).or(site) else {
             return Ok(Vec::new());
         };
-        let mut next = Vec::from_iter(behind.iter().copied().filter(|it| it.report.site == site));
+        let next = Vec::from_iter(behind.iter().copied().filter(|it| it.report.site == site));
         if let Some(slow) = next.iter().find(|it| !is_prepared(it)) {
             return Err(format!("{} to fetch the program", slow.report.name));
         }
-        if broken.is_none() {
-            word_of_three_copies(present, now_ms)?;
+        match broken {
+            Some(broken) if next.iter().any(|it| it.report.is_crowded) => Ok(Vec::from([*broken])),
+            Some(_) => Ok(next),
+            None => spare(next, present, restarting, now_ms),
         }
-        if next.iter().any(|it| it.report.is_crowded) {
-            next = Vec::from([*broken.unwrap_or(&next[0])]);
-        }
-        Ok(next)
     }
 
-    fn begin_turn(&mut self, next: &[&Host], since_ms: u64) {
+    fn begin_turn(&mut self, next: &[&Host], hosts: &[Host], since_ms: u64) {
+        let (finished, attempt) = (self.finished_serial(), self.attempt);
         if let Some(trial) = self.trial.as_mut().filter(|it| it.phase == Phase::Rolling) {
-            let mut shared =
-                next.iter().filter(|it| it.report.site != trial.canary || it.report.is_crowded);
-            let migrates = shared.find_map(|it| match &it.report.change {
-                Some(Change::Migrates(what)) => Some(what.clone()),
-                _ => None,
-            });
-            trial.has_migrated = trial.has_migrated.take().or(migrates);
+            let may_run_it =
+                |it: &Host| it.is_away(since_ms) || !it.report.is_back(finished, attempt);
+            let at =
+                |site: &String| hosts.iter().any(|it| it.report.site == *site && may_run_it(it));
+            trial.raised_at.retain(at);
+            for Host { report, .. } in next {
+                if let Some(Change::Migrates(what)) = &report.change {
+                    trial.raises = Some(what.clone());
+                    trial.raised_at.retain(|it| *it != report.site);
+                    trial.raised_at.push(report.site.clone());
+                    trial.note_holders(report);
+                }
+            }
         }
         let hosts = next.iter().map(|it| it.report.name.clone()).collect();
-        self.turn = Some(Turn { hosts, since_ms, ..Turn::default() });
+        let is_to_catch_up = self.open_trial().is_some() && next[0].report.is_catching_up;
+        self.turn = Some(Turn { hosts, since_ms, is_to_catch_up, ..Turn::default() });
     }
+}
+
+impl Trial {
+    /// Counts the time in which the canary has its roles. Until that is enough, says what to wait for.
+    fn soak(&mut self, present: &[&Host], now_ms: u64) -> Result<(), String> {
+        let passed = self.soaks_since_ms.map(|it| now_ms.saturating_sub(it));
+        // An earlier release kept only its beginning.
+        let (soaked, passed) = self.soaked_ms.map_or((passed, Some(0)), |it| (Some(it), passed));
+        if soaked >= Some(self.soak_ms) {
+            self.soaked_ms = soaked;
+            return Ok(());
+        }
+        let reports = present.iter().map(|it| &it.report);
+        let runs_it = |it: &&Report| it.site == self.canary && it.runs == self.release.serial();
+        let canary = Vec::from_iter(reports.filter(runs_it));
+        let is_up = canary.iter().any(|it| it.is_ready);
+        // A peer that is back takes its roles again only after a probation.
+        let has_roles = canary.iter().any(|it| it.is_ready && !it.is_settling);
+        let counts = if self.soak_ms == 0 { is_up } else { has_roles };
+        // Another owner has another clock, so no step counts for more than a report lasts.
+        let soaked = soaked.unwrap_or(0).saturating_add(passed.unwrap_or(0).min(FRESH_MS));
+        (self.soaks_since_ms, self.soaked_ms) = counts.then_some((now_ms, soaked)).unzip();
+        let mut runs = canary.iter().flat_map(|it| &it.methods);
+        self.is_untried = self.soaked_ms >= Some(self.soak_ms)
+            && !runs.any(|it| it.all > 0 && it.kind != "program-rollout");
+        let what = match (is_up, counts) {
+            (false, _) => "to come back",
+            (_, false) => "to take its roles back",
+            _ => "to run it for a while",
+        };
+        Err(format!("the canary {} {what}", self.canary))
+    }
+
+    /// Notes that roles may migrate, once two holders of one may have the higher version.
+    pub(crate) fn note_holders(&mut self, report: &Report) {
+        let shares = report.is_crowded && self.raised_at.contains(&report.site);
+        if self.has_migrated.is_none() && (shares || self.raised_at.len() > 1) {
+            self.has_migrated.clone_from(&self.raises);
+        }
+    }
+}
+
+/// Those of one site's hosts that the fabric can do without now, or else what to wait for.
+fn spare<'h>(
+    mut next: Vec<&'h Host>,
+    present: &[&Host],
+    restarting: &[&Host],
+    now_ms: u64,
+) -> Result<Vec<&'h Host>, String> {
+    let is_crowded = next.iter().any(|it| it.report.is_crowded);
+    next.truncate(if is_crowded { 1 } else { usize::MAX });
+    let is_other = |it: &&&Host| next.iter().all(|next| next.report.name != it.report.name);
+    if let Some(other) = restarting.iter().find(is_other) {
+        return Err(format!("{} to restart its peers", other.report.name));
+    }
+    word_of_three_copies(present, now_ms).map(|_| next)
 }
 
 /// The latest report, if that is fresh and says that no slot is short. Otherwise, what to wait for.

@@ -14,7 +14,7 @@ use selvedge_rollout::{
 };
 use selvedge_scenario::{self as scenario, Director, Disk, peer_name, site_name};
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::{Hash, OpId};
+use selvedge_types::{Duration, Hash, OpId};
 
 const STEP: Nanos = 125 * MILLISECOND;
 const ANSWER_WITHIN: Nanos = 3 * SECOND;
@@ -168,9 +168,12 @@ impl Runner<'_> {
             let peers = Vec::from_iter(host.peers.iter().map(watch));
             let dies = it.shipment == Shipment::Dies
                 && peers.iter().any(|it| it.file.is_some() && it.look.is_some());
-            let report = host.follower.on_looks(peers, dies.then(|| "it has died".into()));
+            let (time, failure) = (Duration::from_nanos(now), dies.then(|| "it has died".into()));
+            let mut report = host.follower.on_looks(time, peers, failure);
             let staying =
                 Vec::from_iter(host.peers.iter().map(|it| it.0).filter(|id| is_staying(*id)));
+            let view = staying.iter().find_map(|id| self.world.node(*id).peer()?.view());
+            view.into_iter().for_each(|it| report.witness(it));
             let report =
                 Rollout::of_fabric().report(report).into_operation().expect("it is plain data");
             host.asker = self.ask(&mut it.requests, &staying, report);
@@ -183,7 +186,7 @@ impl Runner<'_> {
     fn act(&mut self, it: &mut Rollouts, at: usize, action: Action) {
         let (is_sound, host) = (it.is_sound(), &mut it.hosts[at]);
         match action {
-            Action::Save | Action::Enquire => {}
+            Action::Save | Action::Keep(_) | Action::Enquire => {}
             Action::Note(text) => self.trace.tell(self.world.now, format!("host {at}: {text}")),
             Action::Resume(attempt, _) => host.follower.on_resumed(attempt),
             Action::Fetch(release) => {

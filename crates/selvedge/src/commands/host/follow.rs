@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +25,8 @@ pub struct Following<'a> {
     peers: &'a RefCell<Peers>,
     bundle: Bundle,
     folder: Folder,
+    /// Whether its record has the follower's programs.
+    is_saved: bool,
     /// The processes that have just answered, and how often one has failed to reach the fabric.
     answering: Vec<u32>,
     misses: usize,
@@ -48,6 +50,7 @@ impl<'a> Following<'a> {
             peers,
             bundle,
             folder,
+            is_saved: true,
             answering,
             misses,
             source,
@@ -59,12 +62,17 @@ impl<'a> Following<'a> {
     }
 
     pub async fn run(mut self) -> Infallible {
-        let mut period = Duration::from_secs(1);
+        let (mut period, began) = (Duration::from_secs(1), Instant::now());
         loop {
             sleep(period).await;
             let peers = self.look().await;
             let failure = self.peers.borrow_mut().failure.take();
-            let report = Question::Report(self.follower.on_looks(peers, failure).into());
+            let report = self.follower.on_looks(began.elapsed(), peers, failure);
+            let (report, lost) =
+                (Question::Report(report.into()), self.peers.borrow_mut().lost.take());
+            if let Some(file) = lost.as_deref().and_then(Folder::number_of) {
+                self.follower.on_lost(file, self.folder.own());
+            }
             self.act().await;
             let Some(pid) = self.spokesman() else { continue };
             let plan = ask_briefly(pid, &report).await;
@@ -88,7 +96,12 @@ impl<'a> Following<'a> {
 
     async fn look(&mut self) -> Vec<Watched> {
         let question = Question::Look(self.follower.programs().base.release.clone());
-        let running = Vec::from_iter(self.peers.borrow().all.iter().filter_map(|it| it.staying()));
+        let mut running =
+            Vec::from_iter(self.peers.borrow().all.iter().filter_map(|it| it.staying()));
+        if running.is_empty() {
+            // A peer that waits for a download to end still reaches the fabric.
+            running.extend(self.peers.borrow().all.iter().filter_map(|it| it.process()));
+        }
         let look = async |pid| Some((pid, ask_briefly::<Look>(pid, &question).await?));
         let looks =
             Vec::from_iter(join_all(running.into_iter().map(look)).await.into_iter().flatten());
@@ -107,9 +120,15 @@ impl<'a> Following<'a> {
             match (action, self.spokesman()) {
                 (Action::Note(text), _) => warn(text),
                 (Action::Save, _) => {
-                    self.folder.save(self.follower.programs());
+                    let saved = self.folder.save(self.follower.programs());
+                    self.is_saved = saved.is_ok();
+                    if let Err(error) = saved {
+                        warn(format!("{error:#}"));
+                        self.follower.on_unsaved(format!("{error:#}"));
+                    }
                     self.replace(|_| false);
                 }
+                (Action::Keep(files), _) if self.is_saved => self.folder.keep(&files),
                 (Action::Replace(names), _) => {
                     self.replace(|name| names.iter().any(|it| it == name))
                 }
@@ -143,7 +162,7 @@ impl<'a> Following<'a> {
                         self.follower.on_word(release);
                     }
                 }
-                (Action::Resume(..) | Action::Enquire, _) => {}
+                (Action::Keep(_) | Action::Resume(..) | Action::Enquire, _) => {}
             }
         }
     }
@@ -152,6 +171,7 @@ impl<'a> Following<'a> {
         let (mut peers, programs) = (self.peers.borrow_mut(), self.follower.programs());
         let path = self.folder.path(programs.current());
         peers.trial = path.clone().filter(|_| programs.trial.is_some());
-        peers.replace(path.as_deref(), is_chosen);
+        (peers.is_unproven, peers.idle) = (programs.is_unproven, programs.idle.clone());
+        peers.replace(path.as_deref(), programs.current().digest, is_chosen);
     }
 }

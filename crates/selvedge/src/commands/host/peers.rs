@@ -1,11 +1,12 @@
 //! A host's processes: starting them, and starting again those that die.
 
+use super::programs::digest_of;
 use super::warn;
 use crate::commands::peer::hatch::{Hatch, Why};
 use crate::commands::peer::{REMOVED, signals};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
-use selvedge_types::Backoff;
+use selvedge_types::{Backoff, Hash};
 use serde_json::{Value, json};
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
@@ -43,6 +44,8 @@ pub struct Peer {
     has_never_run: bool,
     /// The program that has been shipped for it, in place of this one.
     pub program: Option<PathBuf>,
+    /// What that file was when it was signed.
+    digest: Option<Hash>,
     /// Whether a process of its program has answered.
     pub is_proven: bool,
     /// When its process was told to make way for another program, and how often it has been hurried.
@@ -65,6 +68,7 @@ impl Peer {
             failures: 0,
             has_never_run: true,
             program,
+            digest: None,
             is_proven: true,
             replaced,
             hatch: None,
@@ -76,9 +80,13 @@ impl Peer {
         self.child.iter().for_each(|child| _ = kill_process(Pid::from_child(child), signal));
     }
 
+    pub fn process(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
     /// Its process, unless that is being replaced.
     pub fn staying(&self) -> Option<u32> {
-        self.child.as_ref().filter(|_| self.replaced.is_none()).map(Child::id)
+        self.process().filter(|_| self.replaced.is_none())
     }
 
     pub fn is_replaced(&self) -> bool {
@@ -153,6 +161,12 @@ pub struct Peers {
     /// The program that is on trial, and how it has first failed.
     pub trial: Option<PathBuf>,
     pub failure: Option<String>,
+    /// Whether that program has yet to reach the fabric from this host.
+    pub is_unproven: bool,
+    /// The peers whose failures say nothing of it.
+    pub idle: Vec<String>,
+    /// A program that has been found missing or altered.
+    pub lost: Option<PathBuf>,
     /// Whether none has failed and stayed down.
     pub is_well: bool,
 }
@@ -168,6 +182,9 @@ impl Peers {
             is_stopping: false,
             trial: None,
             failure: None,
+            is_unproven: false,
+            idle: Vec::new(),
+            lost: None,
             is_well: true,
         })
     }
@@ -199,14 +216,19 @@ impl Peers {
     }
 
     /// Has the chosen peers run `program`. Each stops in order, unless it has never answered.
-    pub fn replace(&mut self, program: Option<&Path>, is_chosen: impl Fn(&str) -> bool) {
+    pub fn replace(
+        &mut self,
+        program: Option<&Path>,
+        digest: Option<Hash>,
+        is_chosen: impl Fn(&str) -> bool,
+    ) {
         let differs = |it: &&mut Peer| it.program.as_deref() != program && !self.is_stopping;
         for peer in self.all.iter_mut().filter(differs).filter(|it| is_chosen(&it.name)) {
             if peer.child.is_none() {
                 peer.at = Instant::now();
             }
             peer.make_way(Why::Replaced);
-            (peer.program, peer.is_proven) = (program.map(Into::into), false);
+            (peer.program, peer.digest, peer.is_proven) = (program.map(Into::into), digest, false);
             (peer.failures, peer.has_never_run) = (0, false);
         }
     }
@@ -233,7 +255,13 @@ impl Peers {
         self.is_well &= self.all.extract_if(.., is_dead).filter(|it| it.failures > 0).count() == 0;
         for peer in &mut self.all {
             let mut failure = None;
-            if peer.child.is_none() && peer.at <= Instant::now() {
+            let is_due = peer.child.is_none() && peer.at <= Instant::now();
+            let is_lost = |it: &PathBuf| is_due && digest_of(it).ok() != peer.digest;
+            if let Some(lost) = peer.program.clone().filter(is_lost) {
+                warn(format!("{} is missing or altered", lost.display()));
+                self.lost = Some(lost);
+                peer.rest_after(None);
+            } else if is_due {
                 has_changed = true;
                 failure = peer.start(&self.own).err().map(|error| format!("{error:#}"));
                 if let Some(why) = &failure {
@@ -245,7 +273,8 @@ impl Peers {
                 failure =
                     Some(format!("the peer {} has not started in {START_WITHIN:?}", peer.name));
             }
-            if self.trial.is_some() && peer.program == self.trial {
+            if self.trial.is_some() && peer.program == self.trial && !self.idle.contains(&peer.name)
+            {
                 self.failure = self.failure.take().or(failure);
             }
         }
@@ -258,9 +287,13 @@ impl Peers {
     /// Says whether the peer is to have another process.
     fn on_end(&mut self, peer: &mut Peer, status: ExitStatus) -> bool {
         let ended = format!("the peer {} ended with {status}", peer.name);
-        let is_on_trial = self.trial.is_some() && peer.program == self.trial && !self.is_stopping;
+        let is_on_trial = self.trial.is_some()
+            && peer.program == self.trial
+            && !self.is_stopping
+            && !self.idle.contains(&peer.name);
+        let is_believed = !is_on_trial || !self.is_unproven || peer.replaced.is_some();
         peer.child = None;
-        if status.code() == Some(REMOVED.into()) {
+        if status.code() == Some(REMOVED.into()) && is_believed {
             warn(ended);
             return false;
         } else if peer.replaced.take().is_some() {

@@ -24,7 +24,7 @@ const DESCRIBE_WITHIN: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct Folder {
     path: PathBuf,
-    own_build: String,
+    own: Description,
 }
 
 /// What `state.json` has. Every later release must read it.
@@ -36,18 +36,14 @@ struct State {
     programs: Programs,
 }
 
-fn digest_of(path: &Path) -> std::io::Result<Hash> {
+pub fn digest_of(path: &Path) -> std::io::Result<Hash> {
     Ok(Hash(*blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().as_bytes()))
 }
 
 impl Folder {
     pub fn open(host: &Path, own: Description) -> Result<(Folder, Programs)> {
-        let folder = Folder {
-            path: std::path::absolute(host.join("programs"))?,
-            own_build: own.build.clone(),
-        };
-        let (own, path) =
-            (Installed { description: own, ..Installed::default() }, folder.path.join(STATE));
+        let folder = Folder { path: std::path::absolute(host.join("programs"))?, own };
+        let (own, path) = (folder.own(), folder.path.join(STATE));
         let State { own_build, programs: mut it } = match fs::read(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
                 return Ok((folder, Programs { base: own, ..Programs::default() }));
@@ -60,19 +56,22 @@ impl Folder {
         };
         let has_switched = it.base.description.is_of_later_release(&own.description);
         // An operator who has put another program in place means that one to run, if it can.
-        if own_build != folder.own_build && !has_switched {
-            (it.base, it.trial) = (Installed { serial: it.floor, ..own.clone() }, None);
+        if own_build != folder.own.build && !has_switched {
+            let base = Installed { serial: it.floor, ..own.clone() };
+            it = Programs { base, floor: it.floor, ..Programs::default() };
         }
-        it.trial.take_if(|trial| !folder.is_intact(trial));
-        if !folder.is_intact(&it.base) {
-            ensure!(
-                !has_switched,
-                "this host's data is of a later release of Selvedge, whose program it has lost: \
-                 run `host` with that release"
-            );
-            it.base = own;
-        }
+        ensure!(
+            !has_switched || folder.is_intact(&it.base),
+            "this host's data is of a later release of Selvedge, whose program it has lost: run \
+             `host` with that release"
+        );
+        it.forget(|it| !folder.is_intact(it), own);
         Ok((folder, it))
+    }
+
+    /// The host's own program.
+    pub fn own(&self) -> Installed {
+        Installed { description: self.own.clone(), ..Installed::default() }
     }
 
     fn is_intact(&self, installed: &Installed) -> bool {
@@ -93,30 +92,27 @@ impl Folder {
         program.file_name()?.to_str()?.parse().ok()
     }
 
-    fn remove(&self, is_needless: impl Fn(u64) -> bool) {
+    /// Deletes all other programs.
+    pub fn keep(&self, files: &[u64]) {
         for file in self.path.read_dir().into_iter().flatten().flatten() {
-            if Folder::number_of(&file.path()).is_some_and(&is_needless) {
+            if Folder::number_of(&file.path()).is_some_and(|it| !files.contains(&it)) {
                 let _ = fs::remove_file(file.path());
             }
         }
     }
 
-    /// If this fails, a restart runs what ran before, and the host takes its turn again.
-    pub fn save(&self, programs: &Programs) {
-        let (path, own_build) = (self.path.join(STATE), self.own_build.clone());
-        let saved = tempfile::NamedTempFile::new_in(&self.path).and_then(|mut file| {
-            file.write_all(&serde_json::to_vec_pretty(&State {
-                own_build,
-                programs: programs.clone(),
-            })?)?;
+    pub fn save(&self, programs: &Programs) -> Result<()> {
+        let path = self.path.join(STATE);
+        let state = State { own_build: self.own.build.clone(), programs: programs.clone() };
+        let save = || {
+            fs::create_dir_all(&self.path)?;
+            let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+            file.write_all(&serde_json::to_vec_pretty(&state)?)?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
             File::open(&self.path)?.sync_all()
-        });
-        match saved {
-            Ok(()) => self.remove(|serial| serial < programs.floor),
-            Err(error) => warn(format!("can't write {}: {error}", path.display())),
-        }
+        };
+        save().with_context(|| format!("can't write {}", path.display()))
     }
 
     /// Checks a release's signature with a peer's `credentials`, has the peer `pid` fetch it from the
@@ -134,7 +130,6 @@ impl Folder {
         let program = release.admit(is_signed, place, programs.floor).map_err(Trouble::Refuses)?;
         let (serial, digest) = (release.serial(), Some(program.digest));
         let path = self.path.join(serial.to_string());
-        self.remove(|it| ![serial, programs.base.serial, programs.current().serial].contains(&it));
         // After a switch that was cut off, the fabric may serve nothing until this host has it.
         let is_here = digest_of(&path).ok() == digest;
         if !is_here && !self.fetch(program, &path, pid, source).await.map_err(later)? {
@@ -160,7 +155,8 @@ impl Folder {
     ) -> Result<bool> {
         fs::create_dir_all(&self.path)?;
         let (part, digest, path) = (self.path.join("part"), program.digest, path.to_owned());
-        ask::<()>(pid, &Question::Fetch(program, part.clone(), source)).await?;
+        let fetched = ask::<()>(pid, &Question::Fetch(program, part.clone(), source)).await;
+        fetched.inspect_err(|_| _ = fs::remove_file(&part))?;
         let keep = move || {
             if digest_of(&part)? != digest {
                 return fs::remove_file(part).map(|()| false);

@@ -13,10 +13,12 @@ use selvedge_live::{Host, PeerHandle};
 use selvedge_role::{Call, listing};
 use selvedge_rollout::{Look, Plan, Program, Report, Rollout, Signed};
 use selvedge_types::Hash;
+use selvedge_types::disk::base_reserve;
 use selvedge_types::file::{self, ChunkList, FileError};
 use selvedge_types::operation::Operation;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -43,7 +45,14 @@ pub enum Question {
     Enquire,
 }
 
-fn address(pid: u32) -> String {
+/// Containers may share a network, and so these names, while each has process ids of its own.
+fn address(pid: u32) -> std::io::Result<String> {
+    let space = std::fs::metadata("/proc/self/ns/pid")?.ino();
+    Ok(format!("{}-in-{space}", first_address(pid)))
+}
+
+/// Where hosts of the first release with rollouts ask.
+fn first_address(pid: u32) -> String {
     format!("\0selvedge-peer-{pid}")
 }
 
@@ -53,7 +62,7 @@ fn is_of(stream: &UnixStream, pid: u32) -> bool {
 
 /// Asks the peer whose process is `pid`.
 pub async fn ask<T: DeserializeOwned>(pid: u32, question: &Question) -> Result<T> {
-    let (mut stream, mut answer) = (UnixStream::connect(address(pid)).await?, Vec::new());
+    let (mut stream, mut answer) = (UnixStream::connect(address(pid)?).await?, Vec::new());
     ensure!(is_of(&stream, pid), "another process has the peer's socket");
     stream.write_all(&serde_json::to_vec(question)?).await?;
     stream.shutdown().await?;
@@ -63,22 +72,24 @@ pub async fn ask<T: DeserializeOwned>(pid: u32, question: &Question) -> Result<T
 
 /// Answers this process's parent from now on.
 pub fn serve(news: News, gateway: &Server) -> Result<()> {
-    let long_requests = gateway.long_requests(LONG_REQUEST);
-    let listener =
-        UnixListener::bind(address(std::process::id())).context("can't listen for `host`")?;
+    let own = std::process::id();
+    let listener = UnixListener::bind(address(own)?).context("can't listen for `host`")?;
     let (parent, process) = (std::os::unix::process::parent_id(), selvedge_live::random());
     tokio::spawn(news.clone().serve());
-    tokio::spawn(async move {
-        loop {
-            match listener.accept().await {
-                Ok((stream, _)) if is_of(&stream, parent) => {
-                    tokio::spawn(converse(stream, news.clone(), process, long_requests()));
+    for listener in [listener].into_iter().chain(UnixListener::bind(first_address(own))) {
+        let (news, long_requests) = (news.clone(), gateway.long_requests(LONG_REQUEST));
+        tokio::spawn(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) if is_of(&stream, parent) => {
+                        tokio::spawn(converse(stream, news.clone(), process, long_requests()));
+                    }
+                    Ok(_) => {}
+                    Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
                 }
-                Ok(_) => {}
-                Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
             }
-        }
-    });
+        });
+    }
     Ok(())
 }
 
@@ -119,7 +130,9 @@ fn look(host: &mut Host, process: u64) -> Look {
     Look::at(host.peer(), host.now(), process, &here)
 }
 
-async fn report(peer: &PeerHandle, report: Report) -> Result<Plan> {
+async fn report(peer: &PeerHandle, mut report: Report) -> Result<Plan> {
+    let view = peer.visit(|it| it.peer().view().cloned()).await.flatten();
+    report.witness(&*view.context("it has no view")?);
     let operation = Rollout::of_fabric().report(report).into_operation()?;
     Ok(Call::decode_outcome(peer.execute(operation).await)?)
 }
@@ -153,6 +166,17 @@ async fn fetch(
     source: Option<SocketAddr>,
 ) -> Result<()> {
     let mut file = tokio::fs::File::create(path).await?;
+    // A peer that is left with only its reserve counts as full, and no turn begins then.
+    let disk = news.peer.visit(|it| it.peer().status(it.now()).disk).await;
+    let (disk, volume) = (disk.context("it has stopped")?, rustix::fs::fstatvfs(&file)?);
+    let reserve = disk.free_bytes.saturating_sub(disk.room_bytes);
+    let reserve = reserve.max(base_reserve(volume.f_blocks.saturating_mul(volume.f_frsize)));
+    let spare = volume.f_bavail.saturating_mul(volume.f_frsize).saturating_sub(2 * reserve);
+    ensure!(
+        volume.f_blocks == 0 || program.bytes <= spare,
+        "the program has {} bytes, and its disk has {spare} to spare",
+        program.bytes
+    );
     match source {
         Some(source) => news.fetch(source, program, &mut file).await?,
         None => read_program(&news.peer, program, &mut file).await?,

@@ -1,14 +1,15 @@
 //! How a host that has missed a switch hears of it, and gets the program.
 //!
 //! Its peers and the fabric's refuse each other's links, so they use an [`Enquiry`]. That carries one
-//! line of JSON and its answer. **This must never change.**
+//! line of JSON and its answer. **These may only gain fields.**
 
 use super::agent::read_program;
 use anyhow::{Context, Result, ensure};
 use selvedge_live::{Enquiry, PeerHandle};
 use selvedge_rollout::{Program, Signed};
-use selvedge_types::{SmolStr, net::WIRE_VERSION};
+use selvedge_types::{History, SmolStr, net::WIRE_VERSION};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,8 @@ const ASKED: usize = 4;
 const LINE_BYTES: u64 = 64 << 10;
 /// A connection that moves nothing for so long is given up.
 const SILENCE: Duration = Duration::from_secs(60);
+/// The field beside a release that names the history which has finished it.
+const HISTORY: &str = "history";
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -72,7 +75,11 @@ impl News {
             Request::ReleaseAfter(rules, wire) => {
                 let is_later = (selvedge_live::rules(), WIRE_VERSION) > (rules, wire);
                 let release = self.release.borrow().clone().filter(|_| is_later);
-                timeout(SILENCE, stream.write_all(&serde_json::to_vec(&release)?)).await??;
+                let mut word = None;
+                if let Some((release, history)) = release.zip(self.history().await) {
+                    word.insert(serde_json::to_value(release)?)[HISTORY] = history.to_text().into();
+                }
+                timeout(SILENCE, stream.write_all(&serde_json::to_vec(&word)?)).await??;
             }
             Request::Program(program) => {
                 let is_shipped = self.release.borrow().as_ref().is_some_and(|it| it.has(&program));
@@ -81,6 +88,11 @@ impl News {
             }
         }
         Ok(timeout(SILENCE, stream.shutdown()).await??)
+    }
+
+    /// That of its folder, unless that is blank.
+    async fn history(&self) -> Option<History> {
+        self.peer.visit(|it| it.peer().view().map(|_| it.peer().history())).await?
     }
 
     async fn check(&self, enquiry: &Enquiry) -> Result<()> {
@@ -103,6 +115,7 @@ impl News {
         let members =
             Vec::from_iter(view.iter().flat_map(|it| it.members()).map(|it| it.1.address));
         let request = &Request::ReleaseAfter(selvedge_live::rules(), WIRE_VERSION);
+        let own = self.history().await;
         let ask = async |n| {
             let among = if n == 0 || members.is_empty() { &self.seeds } else { &members };
             let (from, mut answer) = (
@@ -114,7 +127,13 @@ impl News {
                 .await
                 .map_err(drop)?
                 .map_err(drop)?;
-            serde_json::from_slice(&answer).map(|release| Word { release, from }).map_err(drop)
+            let mut word: Map<String, Value> = serde_json::from_slice(&answer).map_err(drop)?;
+            let theirs = word.remove(HISTORY).and_then(|it| History::from_text(it.as_str()?));
+            let is_kin = |(own, theirs): (History, _)| own == theirs || own.may_become(theirs);
+            if !own.zip(theirs).is_none_or(is_kin) {
+                return Err(());
+            }
+            serde_json::from_value(word.into()).map(|release| Word { release, from }).map_err(drop)
         };
         Some(futures_util::future::select_ok((0..ASKED).map(|n| Box::pin(ask(n)))).await.ok()?.0)
     }

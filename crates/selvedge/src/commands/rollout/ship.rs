@@ -54,7 +54,10 @@ pub fn run(Args { programs, authority, canary, soak, consent, fabric }: Args) ->
     fabric.run(async |session| {
         let (client, fabric) = (&session.client, authority.fabric());
         ensure!(fabric == session.view().fabric(), "that authority is another fabric's");
-        let serial = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let plan = client.invoke(Rollout::of_fabric().status()).await?.plan;
+        let last = plan.trial.as_ref().map_or(plan.finished_serial(), |it| it.release.serial());
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let serial = now.max(last.saturating_add(1));
         let (pin, mut programs) = (client.create_pin(&format!("{PIN}{serial}")).await?, Vec::new());
         for (machine, bytes) in &files {
             let file = client.put_file_pinned(pin, &bytes[..], drop).await?;
@@ -77,7 +80,7 @@ pub fn run(Args { programs, authority, canary, soak, consent, fabric }: Args) ->
 
 /// Drops the pins of all releases up to the last but the finished one and an open trial's.
 pub async fn drop_old_programs(session: &Session, Status { plan, .. }: &Status) -> Result<()> {
-    let kept = [plan.finished.as_ref().map_or(0, Signed::serial), plan.target_serial()];
+    let kept = [plan.finished_serial(), plan.target_serial()];
     let last = plan.trial.as_ref().map_or(kept[0], |it| it.release.serial());
     for (id, pin) in session.client.current_view().await?.pins().filter(|it| it.1.role().is_none())
     {

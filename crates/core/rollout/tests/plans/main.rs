@@ -1,5 +1,7 @@
 //! The role against followers on model hosts, which restart slowly, lose power and come back.
 
+mod ways_out;
+
 use selvedge_role::{Call, Env, Input, Registry, Result, State};
 use selvedge_rollout::{
     Action, Description, Follower, Installed, Look, Phase, Plan, Program, Programs, Release,
@@ -7,9 +9,10 @@ use selvedge_rollout::{
 };
 use selvedge_types::request::CallId;
 use selvedge_types::token::Principal;
-use selvedge_types::{Generation, Hash, Probe, Rng};
+use selvedge_types::{Duration, Generation, Hash, Probe, Rng};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use std::collections::BTreeMap;
 
 const SITES: usize = 5;
 const STEP_MS: u64 = 500;
@@ -18,6 +21,13 @@ fn release(serial: u64) -> Signed {
     let hash = Hash::of(b"");
     let programs = vec![Program { machine: Some(62), file: hash, digest: hash, bytes: 0 }];
     Signed::new(&Release { fabric: 7, serial, programs }, |it| Ok::<_, ()>(it.into())).unwrap()
+}
+
+fn with_kinds(kinds: &[(&str, u32)]) -> Description {
+    Description {
+        kinds: kinds.iter().map(|it| (it.0.into(), it.1)).collect(),
+        ..Default::default()
+    }
 }
 
 /// It has one peer.
@@ -39,6 +49,18 @@ struct Host {
     /// Until then a process that it has replaced is still stopping.
     lingers_until: u64,
     long_requests: usize,
+    /// How long a download keeps its peer from stopping, and when that ends. It says nothing meanwhile.
+    download_ms: u64,
+    drains_until: u64,
+    /// How its trial is about to fail.
+    failure: Option<String>,
+    /// The release whose signature it does not know.
+    refuses: Option<u64>,
+    cannot_save: bool,
+    /// Whether its peer exits at once under any build, and has been removed.
+    has_dead_peer: bool,
+    is_crowded: bool,
+    files: Vec<u64>,
 }
 
 impl Host {
@@ -58,19 +80,41 @@ struct World {
     failures: [u64; 2],
     /// Whether the new one is of a later release, whose peers talk only to each other.
     is_switch: bool,
+    /// The kinds of the releases that have any, with their versions.
+    kinds: BTreeMap<u64, Vec<(&'static str, u32)>>,
+    /// The release whose peers reach nobody.
+    deaf: Option<u64>,
+    /// How long a peer that is back has no roles.
+    probation_ms: u64,
 }
 
 impl World {
     fn new(seed: u64, failures: [u64; 2]) -> World {
-        let mut hosts = Vec::from_iter((0..2 * SITES).map(|_| Host::default()));
-        hosts.iter_mut().enumerate().for_each(|(n, it)| it.start(n, Programs::default()));
-        let (state, plan, rng) = (State::new(), Plan::default(), Rng::new(seed));
-        let mut world =
-            World { state, now_ms: 1 << 40, rng, hosts, plan, failures, is_switch: false };
-        (0..20).for_each(|_| world.step());
+        let mut world = World::at_rest(seed, failures);
         world
             .call(Rollout::of_fabric().start(release(1), Some("s3".into()), 30_000, false))
             .unwrap();
+        world
+    }
+
+    fn at_rest(seed: u64, failures: [u64; 2]) -> World {
+        let mut hosts = Vec::from_iter((0..2 * SITES).map(|_| Host::default()));
+        hosts.iter_mut().enumerate().for_each(|(n, it)| it.start(n, Programs::default()));
+        let (state, plan, is_switch, kinds, deaf, probation_ms) = Default::default();
+        let (now_ms, rng) = (1 << 40, Rng::new(seed));
+        let mut world = World {
+            state,
+            now_ms,
+            rng,
+            hosts,
+            plan,
+            failures,
+            is_switch,
+            kinds,
+            deaf,
+            probation_ms,
+        };
+        (0..20).for_each(|_| world.step());
         world
     }
 
@@ -130,19 +174,28 @@ impl World {
 
     fn report(&mut self, at: usize) {
         let runs = self.hosts[at].runs;
-        let is_in_reach =
-            |it: &&Host| it.up_at <= self.now_ms && (!self.is_switch || it.runs == runs);
+        let is_in_reach = |it: &&Host| {
+            (it.up_at <= self.now_ms || it.drains_until > self.now_ms)
+                && (!self.is_switch || it.runs == runs)
+                && self.deaf != Some(it.runs)
+        };
+        let is_down = |it: &Host| it.up_at > self.now_ms && it.drains_until <= self.now_ms;
+        let down = self.hosts.iter().enumerate().filter(|it| is_down(it.1));
+        let down = Vec::from_iter(down.map(|it| format!("h{}", it.0)));
         let (fabric_up, host) =
             (self.hosts.iter().filter(is_in_reach).count(), &mut self.hosts[at]);
-        (host.steps, host.is_changing) = (host.steps + 1, false);
+        let (is_deaf, is_settling) =
+            (self.deaf == Some(runs), self.now_ms < host.up_at + self.probation_ms);
+        (host.steps, host.is_changing) = (host.steps + u64::from(!is_settling), false);
         let (kind, method, failed) =
-            ("index".into(), "record".into(), self.failures[runs as usize]);
+            ("index".into(), "record".into(), self.failures[usize::from(runs == 1)]);
         let look = Look {
             site: format!("s{}", at % SITES),
             is_up: true,
             long_requests: host.long_requests,
             fabric_up,
-            is_ready: true,
+            is_ready: !is_deaf,
+            is_crowded: host.is_crowded,
             shortage: (fabric_up < 2 * SITES).then(|| "a host is down".into()),
             methods: vec![Runs {
                 kind,
@@ -155,12 +208,17 @@ impl World {
         };
         let peer = Watched {
             name: format!("h{at}"),
-            file: (runs > 0).then_some(runs),
+            file: host.follower.programs().current().file().map(|_| runs),
             is_replaced: host.lingers_until > self.now_ms,
             look: Some(look),
         };
-        let report = host.follower.on_looks(vec![peer], None);
-        let plan = (!self.is_switch || fabric_up > SITES)
+        let dead = Watched { name: format!("dead{at}"), look: None, ..peer.clone() };
+        let idle = Vec::from_iter(host.has_dead_peer.then(|| dead.name.clone()));
+        let peers = Vec::from_iter([peer].into_iter().chain(host.has_dead_peer.then_some(dead)));
+        let now = Duration::from_millis(self.now_ms);
+        let report = host.follower.on_looks(now, peers, host.failure.take());
+        let report = Report { down, idle, is_settling, ..report };
+        let plan = (!is_deaf && (!self.is_switch || fabric_up > SITES))
             .then(|| self.call(Rollout::of_fabric().report(report)).unwrap());
         self.hosts[at].follower.on_plan(plan.as_ref());
         self.plan = plan.unwrap_or(self.plan.clone());
@@ -174,25 +232,34 @@ impl World {
             let word = other.follower.programs().base.release.clone().filter(|_| is_later);
             let host = &mut self.hosts[at];
             match action {
+                Action::Save if host.cannot_save => {
+                    host.follower.on_unsaved("it is read-only".into())
+                }
                 Action::Note(_) | Action::Save => {}
+                Action::Keep(files) => host.files = files,
+                Action::Fetch(it) if host.refuses == Some(it.serial()) => {
+                    host.follower.on_fetched(Err(Trouble::Refuses("it is not signed".into())));
+                }
                 Action::Fetch(_) if host.has_full_disk => {
                     host.follower.on_fetched(Err(Trouble::Fetching("its disk is full".into())));
                 }
                 Action::Fetch(it) => host.follower.on_fetched(Ok(Installed {
                     serial: it.serial(),
-                    release: Some(it),
                     digest: Some(Hash::of(b"")),
                     description: Description {
                         wire_version: self.is_switch.into(),
-                        ..Description::default()
+                        ..with_kinds(self.kinds.get(&it.serial()).map_or(&[], |it| it))
                     },
+                    release: Some(it),
                 })),
                 Action::Replace(_) => {
                     assert!(!self.is_switch, "a later release was taken in a turn");
                     (host.runs, host.steps) = (host.follower.programs().current().serial, 0);
                     // Some are silent for long enough to count as away.
                     let takes = if self.rng.one_in(5) { 45_000 } else { self.rng.below(4000) };
-                    (host.up_at, host.is_changing) = (self.now_ms + takes, true);
+                    host.drains_until = self.now_ms + host.download_ms;
+                    let is_turn = self.plan.is_turn_of(&format!("h{at}"));
+                    (host.up_at, host.is_changing) = (host.drains_until + takes, is_turn);
                 }
                 Action::Switch(wait) => {
                     host.switches_at = Some(self.now_ms + wait.as_millis() as u64)
@@ -379,9 +446,9 @@ fn a_host_admits_only_a_newer_signed_program_for_its_fabric_and_processor() {
 }
 
 /// The role's keys and values but its replies, in postcard, while the canary runs a build by itself.
-const STATE_1: &[u8] = include_bytes!("fixtures/format-1/state");
+const STATE_1: &[u8] = include_bytes!("../fixtures/format-1/state");
 /// What a host and its peers tell each other, which after a switch are of two releases.
-const TALK_1: &str = include_str!("fixtures/format-1/talk.json");
+const TALK_1: &str = include_str!("../fixtures/format-1/talk.json");
 
 #[test]
 fn a_rollout_that_an_earlier_release_has_stored_goes_on() {
