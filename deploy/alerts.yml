@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} slots can't be served. `selvedge status` names the peers that they wait for."
+      - alert: SelvedgeNoMajority
+        expr: max by (job) (selvedge_majority) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No peer that answers has a majority in reach, so the fabric's health is unknown. See `selvedge status`."
       - alert: SelvedgeChunksLost
         expr: max by (job) (selvedge_fabric_lost_chunks) > 0
         labels: {severity: critical}
@@ -26,6 +32,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An outside resource is down, or holds a role off."
+      - alert: SelvedgeMirrorStale
+        expr: max by (job) (selvedge_fabric_stale_mirrors) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} mirrors are behind their origins. See `selvedge mirror list`."
+      - alert: SelvedgeRolloutHalted
+        expr: max by (job) (selvedge_fabric_halted_rollouts) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A rollout has halted. See `selvedge rollout status`."
       - alert: SelvedgeUnhealthy
         expr: min by (job) (selvedge_fabric_healthy) == 0
         for: 5m
@@ -44,11 +62,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One site or host has every copy of {{ $value }} slots."
-      # A method's counts begin with its first run, so a new series counts whole.
+      # A method's counts begin with its first run, so a new series counts whole. A missed scrape makes none new.
       - alert: SelvedgeMethodFailing
         expr: |
           sum by (job, build, kind, method) (
-            (selvedge_method_runs_total{outcome=~"crashed|set_aside"} unless selvedge_method_runs_total offset 5m)
+            (selvedge_method_runs_total{outcome=~"crashed|set_aside"} unless last_over_time(selvedge_method_runs_total[1h] offset 5m))
             or increase(selvedge_method_runs_total{outcome=~"crashed|set_aside"}[5m])
           ) > 0
         labels: {severity: warning}

@@ -61,7 +61,7 @@ def test_real_scrapes_raise_the_right_alerts(fabric: Fabric, tmp_path: Path) -> 
     down = calm | {name: it for name, it in troubled.items() if "_fabric_" in name}
     alerts = ["SelvedgeUnhealthy", "SelvedgePeerInTrouble"]
     assert_firing(tmp_path, {name: f"{it}x70" for name, it in down.items()}, alerts)
-    exported = {name.split("{")[0] for name in troubled}
+    exported = {name.split("{")[0] for name in calm | troubled}
     assert set(re.findall(r"selvedge_\w+", RULES.read_text())) <= exported
 
 
@@ -70,6 +70,9 @@ def test_real_scrapes_raise_the_right_alerts(fabric: Fabric, tmp_path: Path) -> 
     ("alert", "series", "values"),
     [
         ("DataUnavailable", "fabric_slots_unavailable", "1x70"),
+        ("NoMajority", "majority", "1x67 0 0 0"),
+        ("MirrorStale", "fabric_stale_mirrors", "1x70"),
+        ("RolloutHalted", "fabric_halted_rollouts", "1x70"),
         ("ChunksLost", "fabric_lost_chunks", "0x69 1"),
         ("RolesBlocked", "fabric_blocked_roles", "1x70"),
         ("EffectsRefused", "fabric_refused_effects", "1x70"),
@@ -85,6 +88,27 @@ def test_real_scrapes_raise_the_right_alerts(fabric: Fabric, tmp_path: Path) -> 
 def test_each_rule_can_fire(tmp_path: Path, alert: str, series: str, values: str) -> None:
     given = {f"selvedge_{series}": values, "selvedge_disk_total_bytes": "100x70"}
     assert_firing(tmp_path, given, [f"Selvedge{alert}"])
+
+
+@needs_promtool
+def test_a_lost_majority_is_critical_and_claims_no_zero(fabric: Fabric, tmp_path: Path) -> None:
+    for peer in (2, 3, 4):
+        fabric.kill(peer)
+    eventually(lambda: float(scrape(fabric)["selvedge_majority"]) == 0)
+    lost = scrape(fabric)
+    assert float(lost.get("selvedge_fabric_slots_unavailable", "nan")) != 0
+    series = {"selvedge_majority": f"{lost['selvedge_majority']}x70"}
+    assert_firing(tmp_path, series, ["SelvedgeNoMajority"])
+
+
+@needs_promtool
+def test_one_missed_scrape_raises_nothing(tmp_path: Path) -> None:
+    series = {
+        'selvedge_method_runs_total{outcome="crashed"}': "3x64 stale 3x4",
+        'selvedge_majority{instance="cut-off"}': "0x70",
+        'selvedge_majority{instance="other"}': "1x69 stale",
+    }
+    assert_firing(tmp_path, series, [])
 
 
 def test_a_slow_request_says_whom_it_waited_for_and_is_listed(fabric: Fabric) -> None:

@@ -9,11 +9,12 @@ import time
 from pathlib import Path
 from typing import Any
 
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 from selvedge_client import Client
 
 from .conftest import LIMIT_S, Fabric
 from .test_host import eventually
+from .test_origins import ask, run, until
 
 MARKUP = "<img src=x><b>bold</b>"
 
@@ -312,3 +313,49 @@ def test_it_shows_a_rollout_with_the_hosts_that_need_attention_first(
     expect(page.locator("#rollout")).to_have_text("halted; on b-0")
     expect(page.locator("#hosts tbody tr").first).to_contain_text(f"failed: {MARKUP}")
     expect(page.locator("#hosts caption")).to_contain_text("Not following: 5 peers")
+
+
+def test_it_shows_a_stale_mirror_as_health_and_the_metrics_do(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    ask(fabric, "mirror", "add", "obs", "http://127.0.0.1:9/", "--every=1s")
+    until(lambda: "the mirror obs is stale" in run(fabric, "status").stdout)
+    expect(page.get_by_role("status")).to_contain_text("But the mirror obs is stale")
+    expect(page.locator("#health")).to_have_class("unsettled")
+    expect(page.locator("#troubles")).to_contain_text("the mirror obs is stale")
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    metrics = page.request.get(f"{page.url}metrics", headers=headers).text()
+    assert "selvedge_fabric_stale_mirrors 1" in metrics
+
+
+def test_it_refuses_a_token_that_reads_one_dataset(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, ask(fabric, "token", "create", "guest", "--read=obs")["token"])
+    expect(page.get_by_role("alert")).to_contain_text("Refused")
+    expect(page.locator("main")).to_be_hidden()
+
+
+def test_one_region_is_not_one_site(fabric: Fabric, page: Page) -> None:
+    page.goto(fabric.url(0))
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    health = page.request.get(f"{page.url}v1/health", headers=headers).json()
+    region = {"name": "eu", "slots_lost": 9, "slots_stopped": 0, "text": "the loss of eu"}
+    health.update(exposure={"region": region, "site": None, "host": None})
+    page.route("**/v1/health", lambda route: route.fulfill(json=health))
+    sign_in(page, fabric.token)
+    expect(page.locator("#troubles")).to_contain_text("the loss of eu")
+    expect(page.locator("#copies")).to_contain_text("Slots in one site or host0")
+
+
+def test_it_waits_for_the_datasets_that_can_be_listed(fabric: Fabric, page: Page) -> None:
+    held: list[Route] = []
+    page.route("**/d/", lambda route: held.append(route))
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    expect(page.locator("#figures")).to_contain_text("Peers up5 of 5")
+    # So long does a gateway wait for a catalog that has no quorum.
+    page.wait_for_timeout(8000)
+    counts = ["version", "files", "bytes", "kept_versions", "used_bytes", "published_ms"]
+    listed = {"name": "obs", **dict.fromkeys(counts, 1)}
+    held[0].fulfill(json={"datasets": [listed], "next": "?from=a"})
+    expect(page.locator("#datasets")).to_contain_text("obs@1")

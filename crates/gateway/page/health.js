@@ -40,8 +40,11 @@ export function showHealth(health, status, fabric) {
   const fullSlots = fabric.slots_full;
   const absent = status.majority ? [] : missing(fabric);
   const [className, text] = headline(health, status, absent);
+  const problem = health.problems.find((it) => !it.startsWith("it is unknown"));
   if (fullSlots && status.majority) {
     showHeadline("down", `${text}. Writes of new chunks are refused in ${number(fullSlots)} of ${number(health.slots)} slots, whose holders are full`);
+  } else if (problem && status.majority) {
+    showHeadline(className === "up" ? "unsettled" : className, `${text}. But ${problem}`);
   } else {
     showHeadline(className, text);
   }
@@ -52,7 +55,7 @@ export function showHealth(health, status, fabric) {
   const whole = isKnown && health.condition !== "unknown" ? `${bound}${number(slots - short)} of ${number(slots)}` : "unknown";
   const hasDisks = isKnown && fullest;
   const { exposure, lost_chunks: lost, slots_with_more_lost: hasMoreLost } = health;
-  const atRisk = Math.max(exposure.region?.slots_lost ?? 0, exposure.site?.slots_lost ?? 0, exposure.host?.slots_lost ?? 0);
+  const atRisk = Math.max(exposure.site?.slots_lost ?? 0, exposure.host?.slots_lost ?? 0);
   update(
     $("#copies"),
     figure("Slots with three copies", whole, ["healthy", "blocked"].includes(health.condition) ? "" : "unsettled"),
@@ -67,7 +70,8 @@ export function showHealth(health, status, fabric) {
   const lists = [silent, health.troubles, health.drains];
   const lines = lists.flatMap((list) => list.slice(0, MOST_LINES));
   const more = lists.flat().length + health.unlisted + health.unlisted_effects + health.unlisted_roles - lines.length;
-  const others = [...health.blocked_roles, ...health.refused_effects, exposure.region, exposure.site, exposure.host].filter(Boolean).map(({ text }) => element("li", {}, text));
+  const texts = [...health.blocked_roles, ...health.refused_effects, exposure.region, exposure.site, exposure.host].filter(Boolean).map(({ text }) => text);
+  const others = [...health.problems.slice(0, MOST_LINES), ...texts].map((text) => element("li", {}, text));
   update($("#troubles"), ...lines.map(line), ...others, more ? element("li", {}, `and ${number(more)} more`) : "");
   $("#troubles").parentElement.hidden = !lines.length && !others.length;
 }

@@ -12,6 +12,8 @@ import { showSites } from "./sites.js";
 const POLL_MS = 1000;
 const SURVEY_MS = 5000;
 const PATIENCE_MS = 5000;
+/** The gateway lists the datasets that it can only once it has given up on the other catalogs. */
+const LISTING_MS = 30000;
 /** A list of the stored roles asks every peer, and has at most this many. */
 const MOST_PEERS_ASKED = 64;
 const MOST_STORED_ROLES = 1000;
@@ -24,18 +26,18 @@ let datasetsAt = 0;
 let rolloutAt = 0;
 let refreshedAt = Date.now();
 
-async function get(path) {
+async function get(path, patience = PATIENCE_MS) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.token}`, Accept: "application/json, */*" },
     // Otherwise a wrong token would open the browser's own password dialog.
     credentials: "omit",
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal: AbortSignal.timeout(patience),
   });
   if (response.ok) return response;
-  throw new (response.status === 401 ? Unauthorized : Error)((await response.json()).cause);
+  throw new ([401, 403].includes(response.status) ? Unauthorized : Error)((await response.json()).cause);
 }
 
-const ask = (path) => get(path).then((response) => response.json());
+const ask = (path, patience) => get(path, patience).then((response) => response.json());
 
 /** This waits for other peers, so it runs beside the loop, and a silent one holds nothing up. */
 async function survey() {
@@ -53,7 +55,7 @@ async function survey() {
 /** A longer list is asked for less often. */
 async function listDatasets() {
   datasetsAt = Infinity;
-  const { datasets, next, error } = await ask("d/").catch((error) => ({ error }));
+  const { datasets, next, error } = await ask("d/", LISTING_MS).catch((error) => ({ error }));
   datasetsAt = performance.now() + SURVEY_MS + 10 * (datasets?.length ?? 0);
   if (datasets) showDatasets(datasets, !next);
   else showNoDatasets(error.message);

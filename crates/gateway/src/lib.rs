@@ -13,6 +13,7 @@ mod moment;
 mod origins;
 mod parting;
 mod patron;
+mod problems;
 mod public;
 mod questions;
 mod reply;
@@ -51,6 +52,7 @@ pub struct Gateway {
     cap: Option<capped::Cap>,
     metrics: Metrics,
     noted: timing::Noted,
+    problems: problems::Problems,
     turnstile: patron::Turnstile,
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
@@ -84,6 +86,7 @@ impl Gateway {
             cap: None,
             metrics: Metrics::default(),
             noted: Default::default(),
+            problems: Default::default(),
             lengths: Default::default(),
             turnstile: Default::default(),
             proxies: Vec::new(),

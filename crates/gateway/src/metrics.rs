@@ -1,5 +1,6 @@
 //! Prometheus metrics.
 
+use crate::problems::Found;
 use crate::reply::Reply;
 use futures_util::{Stream, TryStreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
@@ -115,7 +116,7 @@ impl Metrics {
     }
 
     /// The text of a scrape, with every number and flag in the peer's `status`.
-    pub fn render(&self, status: &Value, health: &Verdict, traffic: Traffic) -> String {
+    pub fn render(&self, status: &Value, health: (&Verdict, &Found), traffic: Traffic) -> String {
         let mut registry = Registry::with_prefix("selvedge");
         let help = "Time until the head of the response";
         registry.register("http_request_seconds", help, self.requests.clone());
@@ -182,17 +183,25 @@ fn add_methods(registry: &mut Registry, status: &Value) {
     registry.register("method_seconds", "The time that they took", seconds);
 }
 
-fn add_health(registry: &mut Registry, health: &Verdict) {
+/// A count of what is wrong is left out where nothing supports a zero.
+fn add_health(registry: &mut Registry, (health, problems): (&Verdict, &Found)) {
     let is_healthy = health.condition == Condition::Healthy;
     let refused = health.refused_effects.len() as u64 + u64::from(health.unlisted_effects);
     let blocked = health.blocked_roles.len() as u64 + u64::from(health.unlisted_roles);
     let at_risk = health.exposure.worst().map_or(0, |risk| risk.slots_lost);
+    let count = |texts: &Option<Vec<String>>| texts.as_ref().map(Vec::len);
     for (name, help, value) in [
         (
             "healthy",
             "Whether all is known to have three copies, with no role blocked",
-            is_healthy.into(),
+            Some(is_healthy.into()),
         ),
+        ("stale_mirrors", "Mirrors whose syncs are overdue", count(&problems.stale_mirrors)),
+        ("halted_rollouts", "Whether a rollout has halted", count(&problems.halted_rollouts)),
+    ] {
+        value.inspect(|it| registry.register(name, help, ConstGauge::new(*it as f64)));
+    }
+    for (name, help, value) in [
         ("slots_short", "Slots short of three durable copies", health.slots_short.into()),
         ("slots_unavailable", "Slots that can't serve", health.slots_unavailable.into()),
         ("refused_effects", "Effects that their resources go on refusing", refused),
@@ -206,7 +215,9 @@ fn add_health(registry: &mut Registry, health: &Verdict) {
         ("free_bytes", "Free bytes, summed over the peers", health.free_bytes),
         ("total_bytes", "Disk sizes, summed over the peers", health.total_bytes),
     ] {
-        registry.register(name, help, ConstGauge::new(value as f64));
+        if value > 0 || health.age_ms.is_some() {
+            registry.register(name, help, ConstGauge::new(value as f64));
+        }
     }
     let troubles = Family::<[(&str, String); 2], Gauge>::default();
     for trouble in &health.troubles {

@@ -31,7 +31,7 @@ mod stock;
 mod trail;
 
 pub use errand::{Changes, Edition, Errand, Note, Order, Report, Survey, Terms};
-pub use index::{Index, IndexRef};
+pub use index::{Index, IndexRef, problems, statuses};
 pub use job::Progress;
 pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
 pub use reader::{Found, Reader, Until, is_partial, reopen};

@@ -34,7 +34,10 @@ pub async fn status(gateway: &Gateway) -> Answer {
 }
 
 pub async fn fabric(gateway: &Gateway) -> Answer {
-    Ok(reply::json(&gateway.visit(|host| host.peer().health(host.now())).await?))
+    let problems = gateway.problems.read(&gateway.peer).await.texts();
+    let mut health = json!(gateway.visit(|host| host.peer().health(host.now())).await?);
+    health["problems"] = problems.into();
+    Ok(reply::json(&health))
 }
 
 pub async fn rollout(gateway: &Gateway) -> Answer {
@@ -69,10 +72,12 @@ pub async fn sites(gateway: &Gateway) -> Answer {
 }
 
 pub async fn metrics(gateway: &Gateway) -> Answer {
+    let problems = gateway.problems.read(&gateway.peer).await;
     let visit = gateway.visit(|host| {
         (host.peer().status(host.now()), host.peer().health(host.now()), host.traffic())
     });
     let (status, health, traffic) = visit.await?;
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    Ok(reply::bytes(content_type, gateway.metrics.render(&json!(status), &health, traffic)))
+    let text = gateway.metrics.render(&json!(status), (&health, &problems), traffic);
+    Ok(reply::bytes(content_type, text))
 }

@@ -5,9 +5,8 @@ use crate::Program;
 use crate::cli::{Fabric, Session, output};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use selvedge_dataset::{Modified, check_name};
-use selvedge_mirror::{Index, Keys, Mirror, Plan, Source, Status};
+use selvedge_mirror::{Keys, Mirror, Plan, Source, Status};
 use selvedge_types::Duration;
 use serde_json::{Value, json};
 use std::process::ExitCode;
@@ -193,26 +192,13 @@ async fn next_version(session: &Session, name: &str, allow_shrink: bool) -> Resu
 }
 
 async fn all(session: &Session) -> Result<Vec<(String, Status)>> {
-    let names = session.client.invoke(Index::of_fabric().names()).await?;
-    let asking = stream::iter(names).map(async |name| {
-        let status = session.client.invoke(Mirror::at(&name).status()).await?;
-        anyhow::Ok(status.map(|it| (name, it)))
-    });
-    Ok(asking.buffered(32).try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    Ok(selvedge_mirror::statuses(|it| session.client.execute(it)).await?)
 }
 
 /// What `status` says of mirrors.
 pub(super) async fn problems(session: &Session) -> Vec<String> {
-    let all = tokio::time::timeout(GLANCE, all(session)).await.ok().and_then(Result::ok);
-    let stale = all.into_iter().flatten().filter(|it| it.1.is_stale);
-    Vec::from_iter(stale.map(|(name, it)| {
-        let since =
-            it.success.map_or("it was added".into(), |it| Modified::from_ms(it.0).to_string());
-        format!(
-            "the mirror {name} is stale, with no success since {since}: {}",
-            it.error.unwrap_or_default().1
-        )
-    }))
+    let stale = selvedge_mirror::problems(|it| session.client.execute(it));
+    tokio::time::timeout(GLANCE, stale).await.ok().and_then(Result::ok).unwrap_or_default()
 }
 
 async fn list(session: &Session) -> Result<()> {
