@@ -23,6 +23,13 @@ struct Record {
     lengths: BTreeMap<String, u64>,
 }
 
+/// Whether only a peer's data folder has a file of this name.
+pub(crate) fn is_peers_file(name: &str) -> bool {
+    let is_numbered = |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit());
+    let mut prefixes = STATE.iter().chain(&["ballast-", "HISTORY-"]);
+    prefixes.any(|it| name.strip_prefix(it).is_some_and(is_numbered))
+}
+
 fn lengths(folder: &Path) -> io::Result<BTreeMap<String, u64>> {
     let name_of = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
     let names: Vec<String> = fs::read_dir(folder)?.map(name_of).collect::<io::Result<_>>()?;

@@ -1,5 +1,6 @@
 //! Files by which an operator's command tells the next start something about its folder.
 
+use crate::backup_record::is_peers_file;
 use crate::durable::sync_folder;
 use crate::folder::{LABEL, lock};
 use anyhow::{Context, Result, ensure};
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 pub struct Folders(Vec<(PathBuf, File)>);
 
 impl Folders {
-    /// Finds those at or below `root`. It fails if one is in use.
+    /// Finds those at or below `root`. It fails if one is in use, or has lost its label.
     pub fn lock_all(root: &Path) -> Result<Folders> {
         let mut found = Vec::new();
         for entry in walkdir::WalkDir::new(root).follow_links(true).sort_by_file_name() {
@@ -22,7 +23,15 @@ impl Folders {
                 }
                 entry => entry?,
             };
-            if let Some(folder) = entry.path().parent().filter(|_| entry.file_name() == LABEL) {
+            let Some(folder) = entry.path().parent() else { continue };
+            if entry.file_type().is_file() && is_peers_file(&entry.file_name().to_string_lossy()) {
+                ensure!(
+                    folder.join(LABEL).exists(),
+                    "{} has a peer's files but no {LABEL}, so it was not copied whole. Copy it \
+                     again, or delete it",
+                    folder.display()
+                );
+            } else if entry.file_name() == LABEL {
                 let locked =
                     lock(folder).with_context(|| format!("can't use {}", folder.display()))?;
                 found.push((folder.to_path_buf(), locked));

@@ -6,10 +6,12 @@ mod support;
 
 use selvedge::client::{Client, ClientCredentials, Options};
 use selvedge::{CallError, Error, Program, Value, role, stored};
-use selvedge_rollout::{Rollout, Signed};
+use selvedge_rollout::{Release, Rollout, Signed};
 use serde_json::json;
+use std::fs::Permissions;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, ExitCode, Output};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         }
         return match &*build() {
             "dies" | "next-dies" if command == "peer" => ExitCode::FAILURE,
+            "quits" if command == "peer" => ExitCode::from(3),
             "migrates" => Program::new().role::<Migrated>().main(),
             _ => Program::new().role::<Index>().main(),
         };
@@ -63,6 +66,8 @@ fn main() -> ExitCode {
         threads.spawn(a_build_that_dies_or_migrates_stops_and_no_forged_one_runs);
         threads.spawn(peers_that_share_slots_go_one_at_a_time);
         threads.spawn(a_new_release_is_taken_at_once_and_no_http_request_fails);
+        threads.spawn(a_finished_build_outlasts_damage_a_rotation_and_a_removal);
+        threads.spawn(a_word_from_the_history_that_a_restore_has_left_switches_nobody);
         threads.spawn(hosts_that_miss_a_switch_or_never_had_the_program_catch_up);
     });
     ExitCode::SUCCESS
@@ -138,6 +143,16 @@ impl Mesh {
             signal(child.id().into(), "TERM");
             child.wait().unwrap();
         }
+    }
+
+    fn renew(&mut self, host: usize) {
+        assert!(self.run(&format!("issue --dir fabric --host h{host} --peers 2")).status.success());
+        self.stop(host);
+        self.start(host, true);
+        let first = self.addresses[host][1];
+        let is_ready =
+            |n| support::get((first.ip(), first.port() + n), "/readyz", "").is_some_and(|it| it.0);
+        eventually("readiness", || (0..2).all(is_ready));
     }
 
     /// What a command prints with `--json`, however it ends.
@@ -408,9 +423,11 @@ fn a_build_that_dies_or_migrates_stops_and_no_forged_one_runs() {
     let mesh = Mesh::found(3, 3);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let [admin, writer] = ["admin", "write"].map(|it| runtime.block_on(mesh.client(it)));
-    for (build, cause) in
-        [("dies", "exit status: 1"), ("migrates", "migrates index from version 1 to 2")]
-    {
+    for (build, cause) in [
+        ("dies", "exit status: 1"),
+        ("quits", "exit status: 3"),
+        ("migrates", "migrates index from version 1 to 2"),
+    ] {
         mesh.ship(build, "--soak 0s");
         mesh.await_halt(cause);
         eventually("the program before", || mesh.builds() == ["first"; 3]);
@@ -507,6 +524,86 @@ fn hosts_that_miss_a_switch_or_never_had_the_program_catch_up() {
     mesh.await_finish(4, 5);
     assert_eq!(mesh.builds(), ["next"; 5]);
     (0..ROLES).for_each(|role| assert_eq!(record(&mesh, 4, role), Ok(json!([2, "next"]))));
+}
+
+fn a_finished_build_outlasts_damage_a_rotation_and_a_removal() {
+    let mut mesh = Mesh::found(7, 3);
+    let await_health = |mesh: &Mesh| {
+        eventually("health", || mesh.json("status")["health"]["condition"] == "healthy");
+    };
+    // A signer's clock was far ahead.
+    let authority = selvedge_live::Authority::load_from(&mesh.path("fabric")).unwrap();
+    let early = Release { fabric: authority.fabric().0, serial: 1 << 50, programs: Vec::new() };
+    let early = Signed::new(&early, |it| authority.sign_release(it)).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let admin = runtime.block_on(mesh.client("admin"));
+    runtime.block_on(admin.invoke(Rollout::of_fabric().start(early, None, 0, false))).unwrap();
+    drop(admin);
+    mesh.await_halt("processor");
+    eventually("the halt in health", || {
+        mesh.http(0, "GET /v1/health").unwrap()["problems"].to_string().contains("processor")
+    });
+    mesh.ship("second", "--soak 0s");
+    mesh.await_state("shipped");
+    mesh.json("rollout finish");
+
+    let programs = mesh.path("fabric/hosts/h0/programs");
+    let (file, mark) = (programs.join(((1_u64 << 50) + 1).to_string()), mesh.path("mark"));
+    let sound = std::fs::read_to_string(&file).unwrap();
+    std::fs::set_permissions(&file, Permissions::from_mode(0o700)).unwrap();
+    std::fs::write(&file, sound.replace("BUILD", &format!(": >'{}'\nBUILD", mark.display())))
+        .unwrap();
+    signal(mesh.peers_of(0)[0]["pid"].as_u64().unwrap(), "KILL");
+    eventually("the program, fetched again", || {
+        std::fs::read_to_string(&file).is_ok_and(|it| it == sound)
+    });
+    mesh.await_finish(1, 3);
+    assert!(!mark.exists());
+
+    await_health(&mesh);
+    assert!(mesh.run("rotate --dir fabric").status.success());
+    for host in 0..3 {
+        if host == 2 {
+            assert_eq!(
+                mesh.json("status --client fabric/retiring/admin.toml")["peers_without_new_key"],
+                json!(["h2-0", "h2-1"])
+            );
+            assert_eq!(mesh.run("rotate --dir fabric --finish").status.code(), Some(1));
+        }
+        mesh.renew(host);
+    }
+    assert!(mesh.run("rotate --dir fabric --finish").status.success());
+    std::fs::remove_dir_all(&programs).unwrap();
+    mesh.renew(0);
+    eventually("the finished build", || mesh.builds()[0] == "second");
+
+    await_health(&mesh);
+    for peer in ["h2-0", "h2-1"] {
+        assert!(mesh.run(&format!("remove {peer} --wait")).status.success());
+    }
+    assert_eq!(mesh.json("rollout status")["hosts"].as_array().unwrap().len(), 2);
+}
+
+fn a_word_from_the_history_that_a_restore_has_left_switches_nobody() {
+    let mut mesh = Mesh::found(8, 3);
+    let shell = |mesh: &Mesh, line: &str| {
+        let done = Command::new("sh").args(["-ec", line]).current_dir(&mesh.home).status();
+        assert!(done.unwrap().success());
+    };
+    eventually("a backup", || mesh.run("backup").status.success());
+    shell(&mesh, "mkdir copy; cp -a fabric/hosts/h0 fabric/hosts/h1 copy");
+    assert!(
+        mesh.run("backup --resume").status.success()
+            && mesh.run("restore --dir copy").status.success()
+    );
+    mesh.ship("next", "--allow-migration");
+    mesh.await_finish(0, 3);
+    (0..2).for_each(|host| mesh.stop(host));
+    shell(&mesh, "rm -r fabric/hosts/h0 fabric/hosts/h1; mv copy/* fabric/hosts");
+    // Alone it gets no plan, so it asks the others each second.
+    mesh.start(0, true);
+    std::thread::sleep(Duration::from_secs(20));
+    assert_eq!([&mesh.builds()[0], &mesh.builds()[2]], ["first", "next"]);
 }
 
 fn only_a_trusted_authoritys_signature_of_the_same_bytes_counts() {

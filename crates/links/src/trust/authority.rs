@@ -1,6 +1,8 @@
 //! A fabric's own certificate authority, and its tokens.
 
-use super::{ClientCredentials, Credentials, HostTerms, Terms, TokenDigests, file, proof, tls};
+use super::{
+    ClientCredentials, Credentials, HostTerms, Terms, TokenDigests, file, keyring, proof, tls,
+};
 use crate::random;
 use anyhow::{Context, Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
@@ -10,6 +12,8 @@ use std::{collections::BTreeMap, fs, iter::successors, path::Path};
 
 const CLIENT_FILES: [(&str, Access); 3] =
     [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)];
+/// A client's file outlasts so many finished rotations. TLS takes no chain that is much longer.
+const BRIDGES: usize = 4;
 
 /// The secret from which every credential of one fabric comes. No running peer needs it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,6 +30,9 @@ pub struct Authority {
     has_grown: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     hosts: BTreeMap<String, HostTerms>,
+    /// Those of finished rotations, the last first. Peers go on showing them, for named tokens' files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    bridges: Vec<String>,
 }
 
 /// The peer of a fabric of one, until the rotation that its growth began is finished.
@@ -97,6 +104,7 @@ impl Authority {
             sole: None,
             has_grown: false,
             hosts: BTreeMap::new(),
+            bridges: Vec::new(),
         })
     }
 
@@ -151,13 +159,17 @@ impl Authority {
         let (passes, earlier) = (self.current.clone(), self.retiring.take().map(Box::new));
         let retiring = Some(Retiring { passes, bridge, was_alone: false, earlier });
         let (sole, hosts) = (self.sole.take(), std::mem::take(&mut self.hosts));
-        *self = Authority { retiring, sole, hosts, has_grown: self.has_grown, ..next };
+        let (has_grown, bridges) = (self.has_grown, std::mem::take(&mut self.bridges));
+        *self = Authority { retiring, sole, hosts, has_grown, bridges, ..next };
         Ok(())
     }
 
     /// Peers with credentials issued from now on refuse the old key and tokens.
     pub fn finish_rotation(&mut self) -> Result<()> {
-        self.retiring.take().context("no rotation is under way")?;
+        let retiring = self.retiring.take().context("no rotation is under way")?;
+        let ended = successors(Some(&retiring), |it| it.earlier.as_deref());
+        self.bridges.splice(..0, ended.map(|it| it.bridge.clone()));
+        self.bridges.truncate(BRIDGES);
         self.sole.take_if(|sole| sole.first_joiner.is_some());
         Ok(())
     }
@@ -180,6 +192,23 @@ impl Authority {
     /// Reads the authority that was saved in `folder`.
     pub fn load_from(folder: &Path) -> Result<Authority> {
         file::load(&folder.join(Self::FILE), Self::KIND)
+    }
+
+    /// The same, for a command that may change it. Others wait until the file is dropped.
+    pub fn lock(folder: &Path) -> Result<(Authority, fs::File)> {
+        let lock = fs::File::open(folder).and_then(|it| it.lock().map(|()| it));
+        let authority = Authority::load_from(folder)?;
+        Ok((authority, lock.with_context(|| format!("can't lock {}", folder.display()))?))
+    }
+
+    /// The admin's credentials from before the rotation, if one is under way.
+    pub fn retiring_admin(&self) -> Option<ClientCredentials> {
+        Some(self.retiring.as_ref()?.passes.client(Access::Admin))
+    }
+
+    /// What the card of a peer names that has the present key and tokens.
+    pub fn era(&self) -> u32 {
+        keyring::era_name(&keyring::era_secret(&self.digests(|token| token.into())))
     }
 
     /// The fabric's id.
@@ -256,6 +285,7 @@ impl Authority {
             }
             credentials.certificate += bridge;
         }
+        credentials.certificate.extend(self.bridges.iter().map(String::as_str));
         Ok(credentials)
     }
 
@@ -300,7 +330,7 @@ impl Passes {
 fn own_params(fabric: FabricId) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, format!("Selvedge fabric {fabric}"));
-    // The one level below it is for its successor's bridge.
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+    // The levels below it are for its successors' bridges.
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params
 }

@@ -55,12 +55,22 @@ pub fn parse_secret<T: DeserializeOwned>(text: &str) -> Result<T> {
     })
 }
 
-/// A parser's message without the value that it quotes.
+/// A parser's message without the values that it quotes, but for its own examples.
 fn unquoted(message: &str) -> String {
-    match message.split_once('"').zip(message.rsplit_once('"')) {
-        Some(((before, rest), (_, after))) if rest != after => format!("{before}\"…\"{after}"),
-        _ => message.into(),
+    let (mut shown, mut rest) = (String::new(), message);
+    while let Some((before, quoted)) = rest.split_once('"') {
+        let mut is_escaped = false;
+        let end = quoted.find(|it| {
+            let ends = it == '"' && !is_escaped;
+            is_escaped = it == '\\' && !is_escaped;
+            ends
+        });
+        let (value, after) = end.map_or((quoted, ""), |it| (&quoted[..it], &quoted[it + 1..]));
+        let value = if before.ends_with(" such as ") { value } else { "…" };
+        shown.extend([before, "\"", value, "\""]);
+        rest = after;
     }
+    shown + rest
 }
 
 /// A fabric's id as text, because TOML has no unsigned 64-bit integers.

@@ -63,21 +63,24 @@ fn statement(key: &[u8; 32]) -> Vec<u8> {
     [&b"selvedge pass for the key "[..], key].concat()
 }
 
+/// A rotation replaces the tokens with the authority, and no read or write token gives this.
+pub(super) fn era_secret(tokens: &super::TokenDigests) -> [u8; 32] {
+    blake3::derive_key("selvedge datagram era secret", tokens.admin.as_bytes())
+}
+
+pub(super) fn era_name(secret: &[u8; 32]) -> u32 {
+    let [a, b, c, d, ..] = blake3::derive_key("selvedge datagram era name", secret);
+    u32::from_le_bytes([a, b, c, d])
+}
+
 impl ProcessKeyring {
     /// Draws the key from the system.
     pub fn draw(credentials: &Credentials) -> Result<ProcessKeyring> {
         let (private, key) = draw_key()?;
         let mut card = Card { key, eras: Default::default() };
-        // A rotation replaces the tokens with the authority, and no read or write token gives this.
         let eras = successors(Some(&credentials.tokens), |it| it.retiring.as_deref());
-        let secret = |tokens: &super::TokenDigests| {
-            blake3::derive_key("selvedge datagram era secret", tokens.admin.as_bytes())
-        };
-        let secrets: Vec<_> = eras.map(secret).take(card.eras.capacity()).collect();
-        card.eras.extend(secrets.iter().map(|secret| {
-            let [a, b, c, d, ..] = blake3::derive_key("selvedge datagram era name", secret);
-            u32::from_le_bytes([a, b, c, d])
-        }));
+        let secrets: Vec<_> = eras.map(era_secret).take(card.eras.capacity()).collect();
+        card.eras.extend(secrets.iter().map(era_name));
         let keyring = ProcessKeyring { private, card, secrets, tokens: RwLock::default() };
         keyring.renew(credentials);
         Ok(keyring)

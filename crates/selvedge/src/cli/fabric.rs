@@ -148,6 +148,11 @@ impl Fabric {
         })
     }
 
+    /// Some peers of the fabric that `up` has started in `dir`, if it has.
+    pub(crate) fn local_seeds(dir: &Path) -> Vec<SocketAddr> {
+        read_local(&dir.join("fabric.json")).map(|it| it.1).unwrap_or_default()
+    }
+
     pub(crate) fn options(&self) -> Result<Options> {
         // A flag outranks the environment, and that the default.
         let Sources { dir, client, seeds } = self.sources;

@@ -2,13 +2,25 @@
 //! the newest first.
 
 use selvedge_types::PeerId;
-use selvedge_view::View;
+use selvedge_view::{Member, View};
+
+fn cards(view: &View) -> impl Iterator<Item = (PeerId, &Member, &[u32])> {
+    view.members().filter_map(|(peer, it)| Some((peer, it, &it.card.as_ref()?.eras[..])))
+}
+
+/// The newest issue that any member has.
+pub fn newest(view: &View) -> Option<u32> {
+    let newest = cards(view).max_by_key(|(_, it, eras)| (it.is_up(), eras.len(), it.since));
+    newest?.2.first().copied()
+}
 
 /// The members that accept other tokens than the newest, whether or not they can be asked.
 pub fn unfinished(view: &View) -> impl Iterator<Item = PeerId> {
-    let cards =
-        || view.members().filter_map(|(peer, it)| Some((peer, it, &it.card.as_ref()?.eras)));
-    let newest = cards().max_by_key(|(_, it, eras)| (it.is_up(), eras.len(), it.since));
-    let newest = newest.and_then(|(.., eras)| eras.first());
-    cards().filter(move |(.., eras)| eras.iter().any(|era| Some(era) != newest)).map(|it| it.0)
+    let newest = newest(view);
+    cards(view).filter(move |it| it.2.iter().any(|era| Some(*era) != newest)).map(|it| it.0)
+}
+
+/// The members that have last run without the key and the tokens of `era`.
+pub fn lacking(view: &View, era: u32) -> impl Iterator<Item = PeerId> {
+    cards(view).filter(move |it| !it.2.contains(&era)).map(|it| it.0)
 }

@@ -5,12 +5,13 @@ use crate::cli::{Fabric, Session, wording};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use selvedge_types::dating::Stamp;
-use selvedge_types::directive::{Directive, Halted};
+use selvedge_types::directive::{Directive, Halted, Lacks};
 use selvedge_types::operation::{Done, Operation, Topic};
 use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -51,23 +52,30 @@ async fn begin(session: &Session) -> Result<()> {
     }
     let (view, id) = (session.client.current_view().await?, selvedge_live::random());
     let (up, down) = members(&view);
-    if let Err(error) = halt_all(session, &view, &up, id).await {
-        for_each(&view, &up, async |peer| direct(session, peer, Directive::Resume(id)).await).await;
-        return Err(Session::failed(format!("there is no backup, and the peers go on: {error:#}")));
-    }
-    let id = format!("{id:016x}");
-    session.output.print(&json!({ "backup": id, "halted": up.len(), "absent": down }), || {
-        let absent = match &down[..] {
+    let unable = match halt_all(session, &view, &up, id).await {
+        Ok(unable) => unable,
+        Err(error) => {
+            let resume = async |peer| direct(session, peer, Directive::Resume(id)).await;
+            let doubt = doubt(&view, &up, &for_each(&view, &up, resume).await);
+            let rest = doubt.unwrap_or("The peers go on".into());
+            return Err(Session::failed(format!("there is no backup: {error:#}. {rest}")));
+        }
+    };
+    let (id, absent) = (format!("{id:016x}"), [&down[..], &unable].concat());
+    session.output.print(&json!({ "backup": id, "halted": up.len(), "absent": absent }), || {
+        let list = |names: &[String], why| match names {
             [] => String::new(),
-            names => format!("\nThese are down, and have no part in it: {}", names.join(", ")),
+            names => format!("\nThese {why}, and have no part in it: {}", names.join(", ")),
         };
+        let absent = list(&down, "are down") + &list(&unable, "can't write to their folders");
         let next = "Copy their folders, and then give `selvedge backup --resume`.";
         format!("{} peers are halted for backup {id}. {next}{absent}", up.len())
     })
 }
 
 /// No folder records the backup until all have halted, so there is a moment in every one's halt.
-async fn halt_all(session: &Session, view: &View, up: &[PeerId], id: u64) -> Result<()> {
+/// Names the peers that could not record it, which it can do without.
+async fn halt_all(session: &Session, view: &View, up: &[PeerId], id: u64) -> Result<Vec<String>> {
     let halt = async |peer| {
         let stamp: Stamp = ask(session, peer, Topic::Stamp).await?;
         let until = Stamp { at: stamp.at + HALT, ..stamp };
@@ -85,30 +93,75 @@ async fn halt_all(session: &Session, view: &View, up: &[PeerId], id: u64) -> Res
             match direct(session, peer, Directive::Record(id)).await {
                 Ok(halted) if halted.is_recorded => return Ok(()),
                 // It does not answer while it syncs.
-                Err(error) if error.to_string() != SILENT => return Err(error),
+                Err(error) if !is_silence(&error) => return Err(error),
                 _ => ensure!(began.elapsed() < RECORDING, "its folder has not recorded the backup"),
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    for_each(view, up, record).await.into_iter().collect()
+    let (mut recorded, mut unable) = (BTreeMap::new(), Vec::new());
+    for ((&peer, lacks), record) in up.iter().zip(&lacks).zip(for_each(view, up, record).await) {
+        match record {
+            Ok(()) => drop(recorded.insert(peer, lacks)),
+            Err(error) if matches!(halt_of(session, peer).await, Ok(Some(it)) if it.id == id) => {
+                unable.push((wording::name(view, peer).to_string(), error));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    match unable.into_iter().unzip::<_, _, Vec<_>, Vec<_>>() {
+        (_, mut errors) if !errors.is_empty() && !is_enough(view, &recorded) => {
+            Err(errors.remove(0))
+        }
+        (names, _) => Ok(names),
+    }
+}
+
+/// Whether these folders have every write, and a restore of them has a majority.
+fn is_enough(view: &View, recorded: &BTreeMap<PeerId, &Lacks>) -> bool {
+    2 * recorded.len() > view.roster_len()
+        && view.slots_left_short(|peer| recorded.get(&peer).copied()) == 0
+}
+
+/// Names those of `peers` whose silence leaves open whether they are halted.
+fn doubt<T>(view: &View, peers: &[PeerId], answers: &[Result<T>]) -> Option<String> {
+    let silent = peers.iter().zip(answers).filter(|it| it.1.as_ref().is_err_and(is_silence));
+    let names = Vec::from_iter(silent.map(|it| wording::name(view, *it.0).to_string()));
+    let advice = "Give `backup --resume` again once they answer, or restart them";
+    (!names.is_empty()).then(|| {
+        format!("These do not answer, and may still be halted: {}. {advice}", names.join(", "))
+    })
 }
 
 async fn end(session: &Session) -> Result<()> {
     let view = session.view();
     let all = Vec::from_iter(view.members().map(|(peer, _)| peer));
-    let halts = for_each(&view, &all, async |peer| halt_of(session, peer).await).await;
-    let halt = |peer| halts[all.binary_search(&peer).ok()?].as_ref().ok()?.as_ref();
-    let halted = Vec::from_iter(all.iter().copied().filter(|&peer| halt(peer).is_some()));
-    let resume = async |peer| {
-        direct(session, peer, Directive::Resume(halt(peer).context("it is not halted")?.id)).await
+    let resume = async |peer| match halt_of(session, peer).await? {
+        Some(halt) => direct(session, peer, Directive::Resume(halt.id)).await.map(Some),
+        None => Ok(None),
     };
-    let ended: Result<Vec<_>> = for_each(&view, &halted, resume).await.into_iter().collect();
-    let ended = ended.map_err(Session::failed)?;
-    let Some(first) = ended.first() else { return Err(Session::failed("no peer is halted")) };
+    let mut answers = for_each(&view, &all, resume).await;
+    let is_any_halted = answers.iter().any(|it| matches!(it, Ok(Some(_))));
+    // A halted view is that of the backup, in which peers that are down have no part.
+    for (peer, answer) in all.iter().zip(&mut answers) {
+        if is_any_halted && !view.is_up(*peer) && answer.is_err() {
+            *answer = Ok(None);
+        }
+    }
+    if let Some(doubt) = doubt(&view, &all, &answers) {
+        let known = if is_any_halted { "the others go on" } else { "no other peer is halted" };
+        return Err(Session::failed(format!("the backup is in doubt, and {known}. {doubt}")));
+    }
+    let answers = answers.into_iter().collect::<Result<Vec<_>>>().map_err(Session::failed)?;
+    let ended =
+        Vec::from_iter(all.iter().zip(&answers).filter_map(|it| Some((*it.0, it.1.as_ref()?))));
+    let Some((_, first)) = ended.first() else { return Err(Session::failed("no peer is halted")) };
+    let recorded = ended.iter().filter(|it| it.1.is_recorded);
+    let recorded = BTreeMap::from_iter(recorded.map(|(peer, it)| (*peer, &it.lacks)));
     let is_whole = first.processes == view.processes()
-        && members(&view).0 == halted
-        && ended.iter().all(|it| it.is_recorded && it.id == first.id);
+        && members(&view).0.iter().eq(ended.iter().map(|it| &it.0))
+        && ended.iter().all(|it| it.1.id == first.id)
+        && (recorded.len() == ended.len() || is_enough(&view, &recorded));
     let id = format!("{:016x}", first.id);
     if !is_whole {
         return Err(Session::failed(format!(
@@ -136,6 +189,10 @@ async fn for_each<T>(
 }
 
 const SILENT: &str = "it does not answer";
+
+fn is_silence(error: &anyhow::Error) -> bool {
+    error.root_cause().to_string() == SILENT
+}
 
 async fn ask<T: DeserializeOwned>(session: &Session, peer: PeerId, topic: Topic) -> Result<T> {
     let asked = session.client.execute(Operation::Inspect { peer, topic });

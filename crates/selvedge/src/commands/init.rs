@@ -6,7 +6,7 @@ use super::{regions, scenario_file};
 use crate::Program;
 use crate::cli::{is_name, resolve_peer};
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_live::{Authority, check_size};
+use selvedge_live::{Authority, HostTerms, check_size};
 use selvedge_scenario::{Capacity, Scenario, peer_name};
 use selvedge_types::{Duration, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
@@ -110,12 +110,16 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     let (mut members, mut founders, mut firsts) = (Vec::new(), Vec::new(), Vec::new());
     for host in &args.hosts {
         let first = members.len();
+        // A peer that is started with a mistyped site is then refused.
+        let site = HostTerms { site: Some(host.site.clone()), ..HostTerms::default() };
+        let terms = authority.amend_terms(&host.name, site).for_each_of(host.peers);
         for mut number in 0..host.peers {
             // The host's name becomes a folder's, and this checks it.
-            let mut credentials = authority.issue(&Bundle::peer_name(&host.name, number))?;
+            let name = Bundle::peer_name(&host.name, number);
+            let mut credentials = authority.issue_on(&name, terms.clone())?;
             if scenario.is_some() {
                 number = members.len().try_into()?;
-                credentials = authority.issue(&peer_name(members.len()))?;
+                credentials = authority.issue_on(&peer_name(members.len()), terms.clone())?;
             }
             members.push(Applicant {
                 name: credentials.name.clone(),
@@ -159,7 +163,7 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
 
     if let [(_, sole)] = &mut founders[..] {
         authority.let_act_alone(&sole.name);
-        *sole = authority.issue(&sole.name)?;
+        *sole = authority.issue_on(&sole.name, sole.terms.clone())?;
     }
     authority.save_in(dir)?;
     let hosts = args.hosts.iter().flat_map(|host| vec![host; host.peers.into()]);

@@ -54,7 +54,7 @@ fn parse_seconds(text: &str) -> Result<u32> {
 }
 
 pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
-    let mut authority = Authority::load_from(&args.dir)?;
+    let (mut authority, _lock) = Authority::lock(&args.dir)?;
     let bundle = Bundle::of_host(&args.dir, &args.host);
     let first = if args.alone { args.peers - 1 } else { 0 };
     let names = Vec::from_iter((first..args.peers).map(|it| Bundle::peer_name(&args.host, it)));

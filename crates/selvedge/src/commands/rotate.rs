@@ -1,11 +1,19 @@
 //! `selvedge rotate`: replaces a fabric's key and tokens.
 
+use super::found::Papers;
 use crate::Program;
-use anyhow::Result;
+use crate::cli::{Fabric, Session, parse_seed, resolve_seeds, rotation, wording};
+use anyhow::{Context, Result, ensure};
+use selvedge_client::{Client, Options};
 use selvedge_live::Authority;
+use selvedge_rollout::{Rollout, Signed};
+use selvedge_types::net::{Access, SocketAddr};
 use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+
+/// So many peers that lack the new key are named.
+const MOST_NAMED: usize = 20;
 
 /// Replace the fabric's key and tokens, in two rolling restarts.
 #[derive(clap::Args)]
@@ -18,10 +26,31 @@ pub struct Args {
     // once nobody does. The gain is not measured. See journal/decisions/views/rotating-credentials.md.
     #[arg(long)]
     finish: bool,
+    /// A peer that --finish may ask [default: those that the fabric began with]
+    #[arg(long = "seed", env = "SELVEDGE_SEEDS", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',', value_parser = parse_seed)]
+    seeds: Vec<String>,
+    /// Finishes though peers lack the new key, or none answers. They are shut out until renewed.
+    // Ends a leak while a host can't be reached. Off, since it can cut the fabric in two. Turn it on
+    // if those peers may go. See journal/bugs/operators/steps-taken-on-trust.md.
+    #[arg(long, requires = "finish")]
+    shut_out: bool,
 }
 
-pub fn run(Args { dir, finish }: Args, _: &Program) -> Result<ExitCode> {
-    let mut authority = Authority::load_from(&dir)?;
+pub fn run(Args { dir, finish, seeds, shut_out }: Args, _: &Program) -> Result<ExitCode> {
+    let (mut authority, _lock) = Authority::lock(&dir)?;
+    if finish && authority.retiring_admin().is_some() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        match runtime.block_on(prepare_finish(&authority, seeds_of(&dir, seeds), shut_out)) {
+            Err(error) if shut_out => eprintln!("warning: {error:#}"),
+            Err(error) => {
+                let refusal = Session::failed(format!("the rotation is not finished: {error:#}"));
+                crate::cli::Output { json: false }.fail(&refusal);
+                return Ok(ExitCode::FAILURE);
+            }
+            Ok(()) => {}
+        }
+    }
     let changed = if finish { authority.finish_rotation() } else { authority.begin_rotation() };
     // A repeat writes everything again, since the first try may have been cut short.
     authority.save_in(&dir)?;
@@ -45,4 +74,53 @@ pub fn run(Args { dir, finish }: Args, _: &Program) -> Result<ExitCode> {
         )?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Those that are given, or else those that `init` or `up` has noted.
+fn seeds_of(dir: &Path, mut given: Vec<String>) -> Vec<SocketAddr> {
+    if given.is_empty() {
+        given = Papers(dir).plan().map(|it| it.0).unwrap_or_default();
+    }
+    [resolve_seeds(&given).0, Fabric::local_seeds(&dir.join(".."))].concat()
+}
+
+/// Sees to it that nothing needs the old key any more: no peer, and no program that hosts may fetch.
+async fn prepare_finish(
+    authority: &Authority,
+    seeds: Vec<SocketAddr>,
+    shut_out: bool,
+) -> Result<()> {
+    let advice = "can't ask the fabric whether all peers have the new key. Name a peer with --seed, \
+        or give --shut-out";
+    ensure!(!seeds.is_empty(), advice);
+    let old = authority.retiring_admin().context("no rotation is under way")?;
+    let client = match Client::connect(Options::new(old, seeds.clone())).await {
+        Ok(client) => Ok(client),
+        Err(_) => Client::connect(Options::new(authority.client(Access::Admin), seeds)).await,
+    };
+    let client = client.context(advice)?;
+    let view = client.current_view().await.context(advice)?;
+    // A fabric's first peer takes the new key with no restart, and only so can another have joined.
+    let founder = authority.growth().filter(|_| view.roster_len() > 1).map(|it| &it.0[..]);
+    let lacking = rotation::lacking(&view, authority.era()).map(|it| wording::name(&view, it));
+    let lacking =
+        Vec::from_iter(lacking.map(|it| it.to_string()).filter(|it| Some(&it[..]) != founder));
+    ensure!(
+        lacking.is_empty() || shut_out,
+        "{} peers lack the new key, among them {}. Renew or remove them, or give --shut-out",
+        lacking.len(),
+        lacking[..lacking.len().min(MOST_NAMED)].join(", ")
+    );
+    let unsigned = "can't sign the shipped programs with the new key";
+    let plan = client.invoke(Rollout::of_fabric().status()).await.context(unsigned)?.plan;
+    let trusting = authority.issue("any")?;
+    for release in plan.finished.iter().chain(plan.open_trial().map(|it| &it.release)) {
+        // The admin token can put any statement there.
+        if trusting.is_signed_release(release.statement.as_bytes(), &release.signature) {
+            let signature = authority.sign_release(release.statement.as_bytes())?;
+            let renewed = Signed { signature, ..release.clone() };
+            client.invoke(Rollout::of_fabric().sign_again(renewed)).await.context(unsigned)?;
+        }
+    }
+    Ok(())
 }

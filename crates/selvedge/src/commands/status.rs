@@ -61,6 +61,8 @@ struct Report {
     redundant: bool,
     /// Those that still accept the tokens that a rotation replaces.
     peers_with_old_tokens: BTreeSet<String>,
+    /// Those of them that have yet to be renewed in its second step.
+    peers_without_new_key: BTreeSet<String>,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
     exposure: Exposure,
@@ -134,6 +136,9 @@ async fn survey(session: &Session, all: bool) -> Report {
         (stale, rollout) = tokio::join!(super::mirror::problems(session), open_rollout(session));
         problems.extend(stale);
     }
+    let has_both = |it: &Value| it["accepts_old_tokens"] == true;
+    let with_both =
+        || answers.iter().filter(|it| it.1.as_ref().is_some_and(has_both)).map(|it| it.0);
     Report {
         view: view.version().0,
         placement_digest: view.placement_digest(),
@@ -151,9 +156,12 @@ async fn survey(session: &Session, all: bool) -> Report {
         peers_ready: count("ready"),
         majority: count("majority") > 0,
         redundant: view.is_redundant(),
-        peers_with_old_tokens: (answers.iter())
-            .filter(|(_, it)| it.as_ref().is_some_and(|it| it["accepts_old_tokens"] == true))
-            .map(|(peer, _)| *peer)
+        peers_without_new_key: (rotation::newest(&view).into_iter())
+            .flat_map(|era| rotation::lacking(&view, era))
+            .filter(|peer| !with_both().any(|it| it == *peer))
+            .map(|peer| wording::name(&view, peer).to_string())
+            .collect(),
+        peers_with_old_tokens: with_both()
             .chain(rotation::unfinished(&view))
             .map(|peer| wording::name(&view, peer).to_string())
             .collect(),
@@ -284,8 +292,11 @@ impl Report {
         if !self.redundant {
             rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));
         }
+        let lacking = &self.peers_without_new_key;
+        let unrenewed = |peer| format!("not ready to finish: {peer} lacks the new key");
         let unfinished = |peer| format!("not finished: {peer} still accepts the old tokens");
-        let rotating = Vec::from_iter(self.peers_with_old_tokens.iter().map(unfinished));
+        let others = self.peers_with_old_tokens.difference(lacking).map(unfinished);
+        let rotating = Vec::from_iter(lacking.iter().map(unrenewed).chain(others));
         list(&mut rows, "Rotation", rotating.iter(), 0);
         rows.extend(self.exposure.risks().map(|risk| ("Risk", risk.text.clone())));
         rows.extend(unusable(self.unusable).map(|text| ("Unusable", text)));

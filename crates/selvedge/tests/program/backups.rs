@@ -234,3 +234,41 @@ fn an_archive_of_stopped_peers_opens_whole_through_a_take_over() {
     await_ready(&fabric, 0..3);
     assert_eq!(length(&fabric, 3), 1);
 }
+
+#[test]
+fn resume_names_a_peer_that_may_still_be_halted() {
+    let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    fabric.json(&["backup"]);
+    fabric.pause(2);
+    let resumed = said(&mut fabric.command(&["backup", "--resume"]));
+    fabric.signal(2, "CONT");
+    assert!(resumed.contains("may still be halted: peer-2"), "{resumed}");
+    eventually("its end", || {
+        fabric.run(&["backup", "--resume"]);
+        fabric.status(2).is_some_and(|it| it["halted"].is_null())
+    });
+    await_ready(&fabric, 0..3);
+}
+
+#[test]
+fn a_backup_does_without_a_folder_that_cannot_record_it_but_not_without_two() {
+    let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    shell(&fabric, [2], "mkdir $1/BACKUP");
+    assert_eq!(fabric.json(&["backup"])["absent"], serde_json::json!(["peer-2"]));
+    assert_eq!(fabric.json(&["backup", "--resume"])["resumed"], 3);
+    eventually("health", || fabric.json(&["status"])["health"]["condition"] == "healthy");
+    shell(&fabric, [1], "rm -f $1/BACKUP; mkdir $1/BACKUP");
+    assert!(said(&mut fabric.command(&["backup"])).contains("there is no backup"));
+}
+
+#[test]
+fn a_copy_that_was_cut_before_its_label_is_not_passed_over() {
+    let fabric = Fabric::up(SELVEDGE, &["--peers", "3"]);
+    back_up(&fabric, 0..2, "copy");
+    let both = fabric.path("both").display().to_string();
+    shell(&fabric, [0], &format!("mkdir {both}; mv $1.copy {both}/whole"));
+    shell(&fabric, [1], &format!("rm $1.copy/OWNER; mv $1.copy {both}/cut"));
+    for order in ["restore", "vacate"] {
+        assert_refused(&mut fabric.command(&[order, "--dir", &both]), "not copied whole");
+    }
+}

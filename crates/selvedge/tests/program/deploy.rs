@@ -46,7 +46,7 @@ impl Drop for Host {
 fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, seed) = (folder.path(), free_address(1));
-    succeed(dir, &format!("init --dir f --slots 64 --roles 4 --host a,one,{seed}"));
+    succeed(dir, &format!("init --dir f --slots 64 --roles 4 --host a,a,{seed}"));
     succeed(dir, "issue --dir f --host b");
     for secret in ["f/authority.toml", "f/admin.toml", "f/hosts/b/credentials/b-0.toml"] {
         assert_eq!(dir.join(secret).metadata().unwrap().permissions().mode() & 0o077, 0);
@@ -318,7 +318,7 @@ fn bad_options_are_refused_with_their_cause() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     succeed(dir, "init --dir f --slots 64 --host a,one,127.0.0.1:1");
-    let config = "credentials = 'hosts/a/credentials/a-0.toml'\ndir = 'd'\nsite = 's'\n";
+    let config = "credentials = 'hosts/a/credentials/a-0.toml'\ndir = 'd'\nsite = 'one'\n";
     std::fs::write(dir.join("f/peer.toml"), format!("{config}weight = 1")).unwrap();
     std::fs::write(dir.join("f/typo.toml"), format!("{config}sight = 1")).unwrap();
     std::fs::write(dir.join("f/torn.toml"), "format = 1\nkey = 'secret").unwrap();

@@ -203,6 +203,16 @@ fn a_first_view_may_be_larger_than_an_argument() {
 }
 
 #[test]
+#[should_panic(expected = "a first view has at most")]
+fn known_issue_init_refuses_the_most_slots() {
+    let line = "init --dir most --slots 1048576 --host h,s,127.79.47.1:7000";
+    let hosts = Hosts::plan(47, 1);
+    let output = hosts.command(line).output();
+    let said = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(said.is_empty(), "{said}");
+}
+
+#[test]
 fn init_refuses_a_plan_that_could_not_be_given() {
     let hosts = Hosts::plan(41, 1);
     let each = (1..4).map(|n| format!(" --host h{n},s{n},127.79.41.{n}:7000"));

@@ -67,3 +67,54 @@ fn no_error_quotes_a_secret_file_that_is_damaged_or_misplaced() {
         assert!(said.contains(file) && !said.contains(secret), "{line}: {said}");
     }
 }
+
+#[test]
+fn a_rotation_is_not_finished_before_the_peers_have_the_key_and_ends_no_named_tokens_file() {
+    let mut fabric = Fabric::up(PROGRAM, &["--peers", "2"]);
+    let (dir, file) = (fabric.path("fabric/fabric"), fabric.path("own.toml").display().to_string());
+    fabric.json(&["token", "create", "own", "--write=list/*", "--out", &file]);
+    let run = |line: &str| selvedge(&dir, line).output().unwrap();
+    for _ in 0..3 {
+        assert!(run("rotate --dir .").status.success());
+        let early = String::from_utf8(run("rotate --dir . --finish").stderr).unwrap();
+        assert!(early.contains("lack the new key, among them peer-0, peer-1"), "{early}");
+        fabric.end();
+        assert_eq!(run("rotate --dir . --finish").status.code(), Some(1), "nobody answers");
+        fabric.start(&[], &[]);
+        assert!(run("rotate --dir . --finish").status.success());
+        fabric.end();
+        fabric.start(&[], &[]);
+    }
+    let seed = fabric.peer(0)["address"].as_str().unwrap();
+    let called = run(&format!("call list/0 read --client {file} --seed {seed}"));
+    assert!(called.status.success(), "{called:?}");
+}
+
+#[test]
+fn credentials_keep_their_planned_site_and_the_limits_that_were_issued_at_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let succeeds = |line: &str| assert!(selvedge(dir, line).output().unwrap().status.success());
+    succeeds("init --dir f --host a,oslo,127.77.9.2:9 --host b,cork,127.77.9.3:9");
+    std::thread::scope(|threads| {
+        for n in 0..12 {
+            threads.spawn(move || succeeds(&format!("issue --dir f --host v{n} --site s{n}")));
+        }
+    });
+    for (host, site) in
+        (0..12).map(|n| (format!("v{n}"), format!("s{n}"))).chain([("a".into(), "oslo".into())])
+    {
+        succeeds(&format!("issue --dir f --host {host}"));
+        let file = format!("f/hosts/{host}/credentials/{host}-0.toml");
+        let line = format!("peer --credentials {file} --dir data --site olso --rehearse");
+        assert_refused(&mut selvedge(dir, &line), &format!("site as {site:?}"));
+    }
+}
+
+#[test]
+fn a_bad_value_in_a_peers_file_is_hidden_but_its_cause_is_not() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("own.toml"), r#"size = 'a " secret'"#).unwrap();
+    let cause = r#"line 1: "…" is not a size such as "500GB""#;
+    assert_refused(&mut selvedge(folder.path(), "peer --config own.toml"), cause);
+}

@@ -36,7 +36,7 @@ impl Papers<'_> {
         create(&self.plan_path(), &Plan { addresses }, view)
     }
 
-    pub(super) fn plan(&self) -> Result<(Vec<String>, View)> {
+    pub fn plan(&self) -> Result<(Vec<String>, View)> {
         let (Plan { addresses }, view) = read(&self.plan_path())?.with_context(|| {
             format!(
                 "{} has no plan, so `up` or an earlier release has made it. If its peers have run, \

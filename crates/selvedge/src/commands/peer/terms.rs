@@ -12,7 +12,8 @@ pub fn site(options: &Options, terms: &Terms) -> Result<SmolStr> {
     let site = site.context("give the peer's site with --site")?;
     ensure!(
         options.site.as_ref().is_none_or(|given| given == site),
-        "the credentials fix this peer's site as {site:?}: give that with --site, or none"
+        "the credentials fix this peer's site as {site:?}: give that with --site, or none. To move \
+         it, renew them with `issue --site`"
     );
     Ok(site.into())
 }
