@@ -20,7 +20,7 @@
 
 **Cost.** Publishing a tree again takes one request for each chunk, where it took under 80 in all. A commit keeps its parent's holes. A writer that dies in line holds the others up for 3 s.
 
-**Measured** once each, with a debug build on four cores that other work also used. With 100,000 chunks, commits took at most 0.13 s after a restart. A commit of 60,000 files ended in 16 s beside a writer, all of whose commits stood. At 6 commits a second, none failed after a pause of 4 s.
+**Measured** once each, with a debug build on four cores that other work also used. With 100,000 chunks, commits took at most 0.13 s after a restart. A commit of 60,000 files took 13 s alone, and 16 s beside a writer, all of whose commits stood. With 300,000 chunks, the first after a restart took 0.03 s. At 6 commits a second, none failed after a pause of 4 s.
 
 ## Still open
 
