@@ -3,14 +3,16 @@
 import os
 import pickle
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib import import_module
 from pathlib import Path
 
 import pytest
-from selvedge_client import Client, RequestError, SelvedgeError
+from selvedge_client import Client, RequestError, SelvedgeError, WrongAnswerError
 from selvedge_client.fs import SelvedgeFileSystem
 
 from .conftest import Fabric
@@ -130,3 +132,23 @@ def test_an_open_file_is_pickled_with_its_version(fabric: Fabric) -> None:
         datasets.publish("obs", {"a": b"2222"})
         system.refresh()
         assert pickle.loads(pickle.dumps(file)).read() == b"111"
+
+
+def test_a_proxys_redirect_shows_no_folder(fabric: Fabric) -> None:
+    """Readers take a folder in a file's place for an absent file."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(302)
+            self.send_header("Location", "/sorry.html")
+            self.end_headers()
+
+    Client.local(fabric.folder).datasets.publish("obs", {"d/a": b"1"})
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        proxy = f"http://127.0.0.1:{server.server_port}"
+        with pytest.raises(WrongAnswerError):
+            Client([proxy], fabric.token).datasets.open("obs@1/d/a")
+        assert Client([proxy, fabric.url(0)], fabric.token).datasets.open("obs@1/d/a").size == 1
+        assert SelvedgeFileSystem([proxy, fabric.url(0)], fabric.token).isdir("obs/d")
+        server.shutdown()

@@ -140,6 +140,9 @@ class Transport:
                         )
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return read(response)
+                if only_reads and response.status < HTTPStatus.BAD_REQUEST:
+                    # Only a gateway's redirect names a version. A proxy's shows no folder.
+                    answers.version(response)
                 error = _error_of(response)
                 cause = f"{peer}: {error}"
                 if not _is_transient(error):

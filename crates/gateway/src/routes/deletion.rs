@@ -60,7 +60,7 @@ pub async fn drop_pin(gateway: &Gateway, given: Given, head: &Parts, id: &str) -
         let view = if own.knows_pin(pin) { own } else { gateway.current_view().await? };
         view.check_own_pin(pin).map_err(Error::invalid)?;
     }
-    gateway.peer.execute(given.order(Order::DropPin { pin, fence: None })).await?;
+    given.give(&gateway.peer, Order::DropPin { pin, fence: None }).await?;
     Ok(reply::json(&json!({ "dropped": pin })))
 }
 
@@ -76,9 +76,11 @@ pub async fn closed(gateway: &Gateway, mut report: serde_json::Value) -> reply::
 pub async fn take_down_chunk(gateway: &Gateway, given: Given, hash: Hash) -> Answer {
     let given = given.stamped()?;
     let lent = find_lent(gateway, LENT_TIMES.map(sleep));
-    let execute = |operation| match operation {
-        Operation::Order(order) => gateway.peer.execute(given.order(order)),
-        other => gateway.peer.execute(other),
+    let execute = move |operation| async move {
+        match operation {
+            Operation::Order(order) => given.give(&gateway.peer, order).await,
+            other => gateway.peer.execute(other).await,
+        }
     };
     file::take_down_chunk(hash, execute, lent).await?;
     Ok(closed(gateway, json!({ "hash": hash, "chunks": 1 })).await)
@@ -102,7 +104,7 @@ pub async fn take_down_file(gateway: &Gateway, given: Given, head: &Parts, hash:
     let execute = move |operation| async move {
         match operation {
             Operation::Order(order) if !is_broken.load(Relaxed) => {
-                let done = gateway.peer.execute(given.order(order)).await?;
+                let done = given.give(&gateway.peer, order).await?;
                 is_broken.store(mode == Some(TakedownMode::EraseParts), Relaxed);
                 Ok(done)
             }

@@ -13,7 +13,7 @@ use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue};
 use hyper::{StatusCode, http::request::Parts};
 use selvedge_live::PeerHandle;
 use selvedge_types::dating::Stamp;
-use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Topic};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::{Duration, Incarnation, SmolStr, Time};
 use serde_json::json;
 use std::{pin::pin, time::Instant};
@@ -130,7 +130,13 @@ impl Stamped {
         Operation::LateOrder { order, waited: self.0.age() }
     }
 
-    /// The same for a call.
+    /// Gives an order that has waited for other steps.
+    pub async fn give(self, peer: &PeerHandle, order: Order) -> Outcome {
+        self.0.confirm(peer).await?;
+        peer.execute(self.order(order)).await
+    }
+
+    /// A call, with the time that it has left.
     pub fn call(self, invocation: Invocation, key: Option<SmolStr>) -> Operation {
         Operation::LateCall { invocation, key, waited: self.0.age() }
     }

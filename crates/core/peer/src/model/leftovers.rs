@@ -16,8 +16,9 @@ const ONLY_C_HEARS_X: &[Step] = &[
     Hold(Link(C, D)),
 ];
 const C_IS_REPLACED: &[Step] = &[Kill(C), Down(C), Replace(C), Wait, Wait];
+/// If it expected the slot back, it would delete nothing yet.
 const C_RETURNS: &[Step] =
-    &[Restart(C), Release(Link(C, A)), Release(Link(C, B)), Release(Link(C, D))];
+    &[Restart(C), Drain(C), Release(Link(C, A)), Release(Link(C, B)), Release(Link(C, D))];
 
 #[test]
 fn an_ordinary_move_frees_the_old_holder_without_a_wait() {

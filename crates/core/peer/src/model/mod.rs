@@ -58,6 +58,8 @@ enum Step {
     Up(usize),
     /// A view lets a peer that has come back own roles again.
     Settle(usize),
+    /// The peer is drained, so it expects no slot back.
+    Drain(usize),
     Kill(usize),
     /// Keeps a copy of the peer's disk.
     Copy(usize),

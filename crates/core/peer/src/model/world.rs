@@ -310,6 +310,9 @@ impl World {
                 });
             }
             Step::Settle(node) => self.decide(Edit::Settle(self.ids[node])),
+            Step::Drain(node) => {
+                self.decide(Edit::Order(Order::Drain(applicant(self.ids[node]).name)))
+            }
             Step::Kill(node) => self.kill(node),
             Step::Copy(node) => self.nodes[node].copy = self.nodes[node].disk.clone(),
             Step::Restart(node)
