@@ -26,8 +26,9 @@ const PAGING: [&str; 14] = [
     "continuation-token",
 ];
 
-/// How servers begin the titles of the pages that they make.
-const TITLES: [&str; 3] = ["index of", "directory listing", "listing of"];
+/// How servers begin the titles of the pages that they make, and their links upwards.
+const TITLES: [&str; 5] =
+    ["index of", "directory listing", "listing of", "parent directory", "[to parent directory]"];
 
 /// What a page has.
 #[derive(Debug, PartialEq, Eq)]
@@ -39,7 +40,7 @@ pub enum Mark {
     Base(String),
     /// The title of a listing.
     Title,
-    /// Other text, or a script.
+    /// Other text that is shown, or a script.
     Content,
 }
 
@@ -62,29 +63,35 @@ pub fn marks(page: &[u8]) -> impl Iterator<Item = Mark> {
             }
             CallbackEvent::CloseStartTag { .. } => {
                 return match &*tag {
-                    b"a" => Some(Mark::Link(link.take()?, is_next)),
+                    b"a" => Some(Mark::Link(link.take().filter(|it| !is_home(it))?, is_next)),
                     b"link" if is_next => link.take().map(Mark::Next),
                     b"base" => link.take().map(Mark::Base),
                     b"script" => Some(Mark::Content),
                     _ => None,
                 };
             }
+            CallbackEvent::EndTag { .. } => tag.clear(),
             CallbackEvent::String { value } if !value.trim_ascii().is_empty() => {
                 let text = value.trim_ascii();
                 let begins = |it: &str| {
                     text.get(..it.len()).is_some_and(|s| s.eq_ignore_ascii_case(it.as_bytes()))
                 };
-                return Some(if TITLES.into_iter().any(begins) {
-                    Mark::Title
+                return if TITLES.into_iter().any(begins) {
+                    Some(Mark::Title)
                 } else {
-                    Mark::Content
-                });
+                    (tag != b"title").then_some(Mark::Content)
+                };
             }
             _ => {}
         }
         None
     });
     Tokenizer::new_with_emitter(page, emitter).flatten()
+}
+
+/// Any page may link to its site's front page, so that link is no sign of a listing.
+fn is_home(link: &str) -> bool {
+    link == "/" || Url::parse(link).is_ok_and(|it| it.path() == "/" && it.query().is_none())
 }
 
 /// An address as text. Bytes that are not UTF-8 stay what they are.

@@ -1,0 +1,96 @@
+"""Pages and answers that a mirror has mistaken for something else."""
+
+import hashlib
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import pytest
+
+from .conftest import Fabric
+from .test_origins import ask, mirrored, run, write
+
+Answer = tuple[int, dict[str, str], bytes]
+
+HTML = {"Content-Type": "text/html"}
+TEMPLATE = b"<!DOCTYPE html><html>{{ body }}</html>"
+
+
+class Site(ThreadingHTTPServer):
+    """Has an answer for each path, with its query or without."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.url, self.answers = f"http://127.0.0.1:{self.server_port}", dict[str, Answer]()
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: Site
+
+    def do_GET(self) -> None:
+        answers = self.server.answers
+        found = answers.get(self.path) or answers.get(urlsplit(self.path).path)
+        status, headers, body = found or (404, {}, b"")
+        self.send_response(status)
+        for name, value in (headers | {"Content-Length": str(len(body))}).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body if self.command == "GET" else b"")
+
+    do_HEAD = do_GET
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Says nothing."""
+
+
+@pytest.fixture(autouse=True)
+def allowed(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SELVEDGE_PEER_PRIVATE_ORIGINS", "true")
+
+
+@pytest.fixture
+def site() -> Iterator[Site]:
+    with Site() as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def page(*links: str, more: str = "") -> Answer:
+    return 200, HTML, "".join([more, *(f'<a href="{it}">x</a>' for it in links)]).encode()
+
+
+def file(data: bytes, headers: dict[str, str] | None = None) -> Answer:
+    return 200, {"ETag": f'"{hashlib.md5(data).hexdigest()}"'} | (headers or {}), data
+
+
+def follow(fabric: Fabric, *origin: str) -> dict[str, bytes]:
+    ask(fabric, "mirror", "add", "obs", *origin, "--max-shrink=100%")
+    ask(fabric, "mirror", "sync", "obs")
+    return mirrored(fabric)
+
+
+def test_a_notice_that_links_home_is_no_listing(fabric: Fabric, site: Site) -> None:
+    site.answers = {"/": page("d/"), "/d/": page("a"), "/d/a": file(b"1")}
+    assert follow(fabric, site.url) == {"d/a": b"1"}
+    site.answers |= dict.fromkeys(["/d/", "/d/a"], (302, {"Location": "/down/"}, b""))
+    site.answers |= {"/down/": page("/", f"{site.url}/", "news"), "/down/news": file(b"Soon")}
+    assert "which is no listing" in run(fabric, "mirror", "sync", "obs").stderr
+    assert mirrored(fabric) == {"d/a": b"1"}
+
+
+def test_a_gateway_with_an_empty_folder_is_an_origin(fabric: Fabric, tmp_path: Path) -> None:
+    write(tmp_path / "tree", {"a": b"1"})
+    (tmp_path / "tree/empty").mkdir()
+    ask(fabric, "dataset", "publish", "first", str(tmp_path / "tree"), "--public")
+    assert follow(fabric, f"{fabric.url(0)}/d/first/1/") == {"a": b"1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_html_under_a_datas_name_stops_a_mirror(fabric: Fabric, site: Site) -> None:
+    site.answers = {"/": page("a.jinja"), "/a.jinja": file(TEMPLATE, HTML)}
+    ask(fabric, "mirror", "add", "obs", site.url)
+    assert "a web page comes in its place" not in run(fabric, "mirror", "sync", "obs").stderr
