@@ -89,8 +89,30 @@ def test_a_gateway_with_an_empty_folder_is_an_origin(fabric: Fabric, tmp_path: P
     assert follow(fabric, f"{fabric.url(0)}/d/first/1/") == {"a": b"1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_html_under_a_datas_name_stops_a_mirror(fabric: Fabric, site: Site) -> None:
-    site.answers = {"/": page("a.jinja"), "/a.jinja": file(TEMPLATE, HTML)}
-    ask(fabric, "mirror", "add", "obs", site.url)
-    assert "a web page comes in its place" not in run(fabric, "mirror", "sync", "obs").stderr
+def test_another_folders_404_proves_no_file_gone(fabric: Fabric, site: Site) -> None:
+    site.answers = {"/": page("b", "d/"), "/b": file(b"2"), "/d/": page("a"), "/d/a": file(b"1")}
+    tree = follow(fabric, site.url)
+    site.answers["/d/"] = 302, {"Location": "/other/"}, b""
+    site.answers |= {"/other/": page("../", "news"), "/other/news": file(b"Soon")}
+    assert "the origin still serves it" in run(fabric, "mirror", "sync", "obs").stderr
+    assert mirrored(fabric) == tree
+
+
+def test_odd_links_and_types_lose_no_file(fabric: Fabric, site: Site) -> None:
+    nexts = "".join(f"<a rel=next href={it}>x</a>" for it in ["one/", "2/", "b.pdf"])
+    links = ["a.csv?dl=1", "README?dl=1", "search?q=1", "a.gz.md5", "a.xht"]
+    kinds = {
+        "a.gz.md5": {"Content-Encoding": "x-gzip"},
+        "a.xht": {"Content-Type": "application/xhtml+xml"},
+    }
+    names = ["a.csv", "README", "one/a", "late", "b.pdf", *kinds]
+    site.answers = {f"/{it}": file(TEMPLATE, kinds.get(it)) for it in [*names, "search"]}
+    site.answers |= {"/": page(*links, more=nexts), "/one/": page("a"), "/2/": page("../late")}
+    assert follow(fabric, site.url) == dict.fromkeys(names, TEMPLATE)
+
+
+def test_a_buckets_object_may_be_html_under_any_name(fabric: Fabric, site: Site) -> None:
+    listing = b"<ListBucketResult><Contents><Key>a.tmpl</Key></Contents></ListBucketResult>"
+    stored = file(TEMPLATE, HTML | {"x-amz-request-id": "1"})
+    site.answers = {"/pub/": (200, {}, listing), "/pub/a.tmpl": stored}
+    assert follow(fabric, "s3://pub", f"--endpoint={site.url}") == {"a.tmpl": TEMPLATE}

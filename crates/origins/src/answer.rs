@@ -81,6 +81,15 @@ impl Answer {
         self.items(CONTENT_TYPE).any(|it| it.starts_with("text/html") || it.contains("/xhtml"))
     }
 
+    /// Drops the type of a bucket's object, which is whatever it was stored with. A proxy's notice keeps its own.
+    pub fn untype_object(&mut self) {
+        let headers = self.response.headers_mut();
+        if headers.contains_key(ETAG) && headers.keys().any(|it| it.as_str().starts_with("x-amz-"))
+        {
+            headers.remove(CONTENT_TYPE);
+        }
+    }
+
     fn length(&self) -> Option<u64> {
         let is_valid = self.header(TRANSFER_ENCODING).is_none();
         self.header(CONTENT_LENGTH).filter(|_| is_valid)?.parse().ok()
@@ -113,13 +122,16 @@ impl Answer {
 
     /// Refuses a body that is compressed, unless the name that was `asked` for says so too.
     fn check_coding(&self, asked: &Url) -> Result<(), Fault> {
-        let mut own = ending(asked);
+        // Apache goes by each of a name's endings, as in `a.gz.md5`.
+        let leaf = String::from_utf8_lossy(&leaf(asked)).to_ascii_lowercase();
+        let is_own = |it: &&str| CODINGS.iter().any(|coding| coding.1.contains(it));
+        let mut own = leaf.split('.').skip(1).filter(is_own).last();
         let content = self.items(CONTENT_ENCODING).map(|it| (it, true));
         for (name, is_content) in content.chain(self.items(TRANSFER_ENCODING).map(|it| (it, false)))
         {
             if let Some((_, endings)) =
                 CODINGS.iter().find(|it| it.0 == name.trim_start_matches("x-"))
-                && own.take_if(|it| is_content && endings.contains(&it.as_str())).is_none()
+                && own.take_if(|it| is_content && endings.contains(it)).is_none()
             {
                 return Err(fault(
                     asked,
@@ -175,10 +187,10 @@ impl Answer {
 
 /// Whether a name has an ending, which is neither a web page's nor that of a program that makes one.
 pub fn is_data(url: &Url) -> bool {
-    const PROGRAMS: [&str; 10] =
-        ["php", "asp", "aspx", "ashx", "jsp", "do", "action", "pl", "cgi", "cfm"];
+    const PAGES: [&str; 11] =
+        ["xht", "php", "asp", "aspx", "ashx", "jsp", "do", "action", "pl", "cgi", "cfm"];
     let is_page = String::from_utf8_lossy(&leaf(url)).to_ascii_lowercase().contains("htm");
-    !is_page && ending(url).is_some_and(|it| !PROGRAMS.contains(&&*it))
+    !is_page && ending(url).is_some_and(|it| !PAGES.contains(&&*it))
 }
 
 fn begins_as_page(bytes: &[u8]) -> bool {

@@ -1,7 +1,7 @@
 //! An origin whose folders are pages of links, as nginx and Apache make them.
 
 use crate::answer::{Answer, is_data};
-use crate::budget::Account;
+use crate::budget::{Account, Charge};
 use crate::page::{self, Mark, name_in};
 use crate::requests::{Requests, fault, leaf};
 use crate::walk::{Detail, Folder, Reading, Server};
@@ -12,6 +12,9 @@ use selvedge_mirror::Fault;
 use selvedge_types::Hash;
 use std::collections::{BTreeSet, VecDeque};
 use url::Url;
+
+/// About what a link takes in memory, beside its text.
+const LINK_COST: usize = 192;
 
 pub struct Folders {
     pub requests: Requests,
@@ -39,12 +42,18 @@ struct Pages {
     has_content: bool,
 }
 
+/// Stands for the words of a link's query, without their values.
+fn form(link: &Url) -> Hash {
+    Hash::of(Vec::from_iter(link.query_pairs().map(|it| it.0)).join("&").as_bytes())
+}
+
 impl Pages {
     fn follow(&mut self, mut next: Url) -> Result<(), Fault> {
         next.set_fragment(None);
         // The next chapter or the next year is no page of this folder.
         let is_own = next.host() == self.at.host()
-            && (next.query().is_some() || next.path().starts_with(self.at.path()));
+            && (next.query().is_some()
+                || next.path().starts_with(self.at.path()) && !is_data(&next));
         if is_own && self.seen.insert(Hash::of(next.as_str().as_bytes())) {
             self.folder.add_page(next.as_str().len())?;
             self.due.push_back(next);
@@ -52,8 +61,11 @@ impl Pages {
         Ok(())
     }
 
-    /// Takes the links of the page that was found at `url`.
-    async fn read(&mut self, page: &[u8], url: &Url) -> Result<(), Fault> {
+    /// Takes the links of the page that was found at `url`. `charge` lasts as long as that page.
+    async fn read(&mut self, page: &[u8], url: &Url, charge: &mut Charge) -> Result<(), Fault> {
+        // What is marked as the next page is a folder if it has names of its own.
+        let mut own = name_in(url, &self.at).filter(|it| it.ends_with(b"/"));
+        let (mut forms, mut doubtful) = (BTreeSet::new(), Vec::new());
         let (at, parent) = (self.at.clone(), self.at.join("..").ok());
         let (mut base, mut elsewhere) = (None, None);
         for (number, mark) in page::marks(page).enumerate() {
@@ -79,12 +91,14 @@ impl Pages {
                     if is_next || page::is_paging(&link, &at) {
                         self.follow(link.clone())?;
                     }
+                    if let Some(name) = own.take_if(|_| name_in(&link, url).is_some()) {
+                        self.folder.add(name, None)?;
+                    }
                     let inside = name_in(&link, &at).map(|it| (it, link.query().is_some()));
                     let outside = || Some((name_in(&link, elsewhere.as_ref()?)?, true));
                     let Some((name, has_address)) = inside.or_else(outside) else { continue };
-                    // A link with a query may be a search or a form, unless it names a file of data.
                     let (is_folder, has_query) = (name.ends_with(b"/"), link.query().is_some());
-                    if is_next && is_folder || has_query && !is_folder && !is_data(&link) {
+                    if is_next && is_folder {
                         continue;
                     } else if at.scheme() == "https" && link.scheme() == "http" {
                         _ = link.set_scheme("https");
@@ -92,10 +106,21 @@ impl Pages {
                     // A folder's query only orders its page.
                     if is_folder {
                         link.set_query(None);
+                    } else if has_query {
+                        charge.add(LINK_COST + name.len() + link.as_str().len())?;
+                        if !is_data(&link) {
+                            doubtful.push((name, link));
+                            continue;
+                        }
+                        forms.insert(form(&link));
                     }
                     self.folder.add(name, has_address.then_some(Detail::Address(link)))?;
                 }
             }
+        }
+        // Any other link with a query may be a search, unless the page's files of data have its like.
+        for (name, link) in doubtful.into_iter().filter(|it| forms.contains(&form(&it.1))) {
+            self.folder.add(name, Some(Detail::Address(link)))?;
         }
         Ok(())
     }
@@ -149,7 +174,7 @@ impl Server for Folders {
             if may_be_cut && !page.windows(6).rev().take(4096).any(is_end) {
                 return Err(fault(&url, "its page may be cut short"));
             }
-            pages.read(&page, &found).await.map_err(named)?;
+            pages.read(&page, &found, &mut charge).await.map_err(named)?;
             let Some(next) = pages.due.pop_front() else { break };
             drop((page, charge));
             answer = self.page(&next).await?;
@@ -183,8 +208,14 @@ impl Server for Folders {
         at: Option<Url>,
         first: u64,
     ) -> Result<Option<Reading>, Fault> {
-        let url = at.unwrap_or_else(|| beneath(&self.root, path));
-        match self.requests.send(method, &url).await? {
+        let own = beneath(&self.root, path);
+        let mut url = at.unwrap_or_else(|| own.clone());
+        let mut answer = self.requests.send(method.clone(), &url).await?;
+        // A redirect may have led to another folder, whose word says nothing of this file.
+        if answer.is_none() && url.path() != own.path() {
+            (answer, url) = (self.requests.send(method, &own).await?, own);
+        }
+        match answer {
             Some(it) => Ok(Some((it.validator(), it.body(&self.requests, url, first)?))),
             None => Ok(None),
         }

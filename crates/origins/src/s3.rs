@@ -173,7 +173,10 @@ impl Server for Bucket {
         // S3 makes an object's tag from its bytes, so even a fresh one is to be trusted.
         let trusted = |it: Validator| Validator { is_fresh: it.is_fresh && it.tag.is_none(), ..it };
         match self.requests.send(method.clone(), &url).await? {
-            Some(it) => Ok(Some((trusted(it.validator()), it.body(&self.requests, url, first)?))),
+            Some(mut it) => {
+                it.untype_object();
+                Ok(Some((trusted(it.validator()), it.body(&self.requests, url, first)?)))
+            }
             None if method == Method::HEAD => Ok(None),
             None => self.check_absent(path).await.map(|()| None),
         }
