@@ -183,16 +183,20 @@ def test_slow_downloads_make_way_at_their_host(fabric: Fabric) -> None:
         assert [it[1] for it in reads] == list(large.values())
 
 
-def test_a_download_goes_on_where_it_was_after_a_failover(fabric: Fabric) -> None:
-    with hostile() as origin:
+@pytest.mark.parametrize("more", [[], ["--on-miss", "--max-size=1GB"]], ids=["whole", "on-miss"])
+def test_a_download_goes_on_where_it_was_after_a_failover(fabric: Fabric, more: list[str]) -> None:
+    with hostile() as origin, ThreadPoolExecutor() as pool:
         origin.files, origin.habits = {FILE: random.randbytes(40_000_000)}, {"stalls"}
-        add(fabric, "obs", origin, "pages")
-        until(lambda: origin.sent > 10_000_000)
-        until(lambda: ask(fabric, "mirror", "list")["mirrors"][0]["progress"]["stored_bytes"] > 9e6)
-        # A failover may repeat a few seconds' work.
-        time.sleep(6)
+        add(fabric, "obs", origin, "pages", "--public", *more)
         owner = Client.local(fabric.folder).placement("dataset-mirror/obs")["owner"]
+        at = next(at for at, it in enumerate(fabric.peers) if it["id"] == owner)
+        url = f"{fabric.url((at + 1) % 5)}/d/obs/latest/{FILE}"
+        read = pool.submit(urllib3.request, "GET", url, timeout=LIMIT_S)
+        until(lambda: origin.sent >= 10_000_000)
+        # A failover may repeat a few seconds' work.
+        time.sleep(12)
         origin.habits = set()
-        fabric.kill(next(at for at, it in enumerate(fabric.peers) if it["id"] == owner))
+        fabric.kill(at)
+        assert not more or read.result().data == origin.files[FILE]
         ask(fabric, "mirror", "sync", "obs")
-        assert origin.sent < 50_000_000 and versions(fabric, "obs") == [origin.files]
+        assert origin.sent < 50_000_000 and versions(fabric, "obs")[-1] == origin.files

@@ -4,8 +4,11 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
+from blake3 import blake3
 from selvedge_client import Client
 
 from .conftest import LIMIT_S, Fabric
@@ -76,18 +79,18 @@ def test_a_copy_is_not_given_for_a_file_that_has_outgrown_the_mirror(
 
 def test_downloads_hold_up_no_check_and_bring_no_old_bytes(fabric: Fabric, origin: Slow) -> None:
     add(fabric, origin.url)
-    assert [get(fabric, it)[0] for it in ["000", "001"]] == [200, 200]
+    assert {get(fabric, it)[0] for it in ["000", "001", "002"]} == {200}
     data = origin.files["large"][:100_000]
     origin.hook = lambda it: it.path.startswith("/slow") and trickle(it, data, 50, origin.gate)
     with ThreadPoolExecutor(20) as pool:
         pool.map(lambda it: get(fabric, f"slow-{it}"), range(20))
         until(lambda: ask(fabric, "mirror", "list")["mirrors"][0]["on_miss"]["wanted"] == 20)
-        origin.files["000"] = b"new"
+        origin.files["000"], origin.files["002"] = b"new", bytes(500_000)
         ask(fabric, "mirror", "sync", "obs")
-        assert get(fabric, "001") == (200, origin.files["001"])
-        assert get(fabric, "000")[0] == 503
+        assert all(get(fabric, it) == (200, origin.files[it]) for it in ["000", "001"])
+        assert get(fabric, "002")[0] == 503
         origin.gate.set()
-    until(lambda: get(fabric, "000") == (200, b"new"))
+    until(lambda: get(fabric, "002") == (200, origin.files["002"]))
 
 
 def test_a_silent_origin_brings_kept_copies_and_refusals(fabric: Fabric, origin: Slow) -> None:
@@ -158,3 +161,37 @@ def test_a_file_that_is_taken_down_is_fetched_at_most_once_more(
         ask(fabric, "mirror", "sync", "obs")
         assert get(fabric, "large")[0] in (404, 410)
     assert origin.reads["large"] <= 2
+
+
+def test_a_chunk_that_is_taken_down_costs_only_its_file(fabric: Fabric, origin: Slow) -> None:
+    origin.hook, origin.files["banned"] = lambda _: False, random.randbytes(20_000)
+    ask(fabric, "mirror", "add", "obs", origin.url)
+    ask(fabric, "mirror", "sync", "obs")
+    ask(fabric, "takedown", blake3(origin.files["banned"]).hexdigest(), "--chunk", "--for-good")
+    origin.files["new"] = b"new"
+    for _ in range(3):
+        ask(fabric, "mirror", "sync", "obs")
+    del origin.files["banned"]
+    assert mirrored(fabric) == origin.files
+    assert (origin.reads["banned"], origin.reads["000"]) == (2, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_issue_a_miss_does_not_mend_a_lost_chunk(fabric: Fabric, origin: Slow) -> None:
+    data = origin.files["rots"] = random.randbytes(20_000)
+    add(fabric, origin.url)
+    Client.local(fabric.folder).datasets.open("obs/rots")
+    time.sleep(2)
+    spoilt = 0
+    for path in filter(Path.is_file, fabric.folder.glob("fabric/peer-*/data/**/*")):
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            if (at := file.read().find(data[5000:5032])) >= 0:
+                file.seek(at)
+                spoilt += bool(file.write(bytes(32)))
+    assert spoilt >= 3
+    for _ in range(2):
+        ask(fabric, "mirror", "sync", "obs")
+        if (status := get(fabric, "rots")[0]) == 200:
+            return
+        assert status == 503
+    raise TimeoutError("the file was not fetched again")

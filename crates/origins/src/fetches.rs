@@ -87,7 +87,7 @@ impl Fetches {
         order: Order,
     ) -> Result<(AbortHandle, Arc<Watch>), Fault> {
         let (runtime, origins) = (self.origins.runtime()?, self.origins.clone());
-        let (requests, watch) = origins.requests()?.watched();
+        let (requests, watch) = origins.requests()?.watched(order.is_of_kept_file());
         let server = crate::Any::of(&terms.source, requests)?;
         let line = Line(origins.clone(), key, order);
         let fetch = async move {

@@ -19,6 +19,8 @@ use url::Url;
 
 /// The most requests that a peer has under way at one host, for all its mirrors.
 const REQUESTS: usize = 8;
+/// A kept file's next edition of up to this size takes about as long as a look, and waits for no more.
+const SMALL: u64 = 256 << 10;
 const REDIRECTS: usize = 8;
 const SILENCE: Duration = Duration::from_secs(30);
 const LONGEST_QUIET: Duration = Duration::from_secs(24 * 3600);
@@ -42,14 +44,21 @@ pub struct Host {
     silence: Silence,
 }
 
-/// One fetch's requests, and the host of the last.
-pub struct Watch(Silence, Mutex<Option<Arc<Host>>>);
+/// One fetch's requests.
+pub struct Watch {
+    silence: Silence,
+    /// That of the last.
+    host: Mutex<Option<Arc<Host>>>,
+    is_of_kept_file: bool,
+    /// Whether a look has found such a file [`SMALL`].
+    is_urgent: AtomicBool,
+}
 
 impl Watch {
     /// How long the origin has owed it an answer, or has owed one to those that it waits behind.
     pub fn silence(&self) -> Duration {
-        let host = self.1.lock().expect("nothing panics with it");
-        self.0.span().or_else(|| host.as_ref()?.silence.span()).unwrap_or_default()
+        let host = self.host.lock().expect("nothing panics with it");
+        self.silence.span().or_else(|| host.as_ref()?.silence.span()).unwrap_or_default()
     }
 }
 
@@ -185,8 +194,9 @@ impl Requests {
     }
 
     /// These tell the watch when they are sent and answered.
-    pub fn watched(self) -> (Requests, Arc<Watch>) {
-        let watch = Arc::new(Watch(Silence::new(), Mutex::default()));
+    pub fn watched(self, is_of_kept_file: bool) -> (Requests, Arc<Watch>) {
+        let (silence, (host, is_urgent)) = (Silence::new(), Default::default());
+        let watch = Arc::new(Watch { silence, host, is_of_kept_file, is_urgent });
         (Requests { watch: Some(watch.clone()), ..self }, watch)
     }
 
@@ -247,9 +257,10 @@ impl Requests {
         };
         let (host, mut permits) = (self.hosts.of(url), Vec::new());
         if let Some(watch) = &self.watch {
-            *watch.1.lock().expect("nothing panics with it") = Some(host.clone());
+            *watch.host.lock().expect("nothing panics with it") = Some(host.clone());
         }
-        if method == Method::GET {
+        let is_urgent = self.watch.as_ref().is_some_and(|it| it.is_urgent.load(Relaxed));
+        if method == Method::GET && !is_urgent {
             if let Some(share) = &self.share {
                 permits.push(take(share).await);
             }
@@ -262,7 +273,7 @@ impl Requests {
         }
         let request = || self.client.request(method.clone(), url.clone()).headers(headers.clone());
         let send = || request().header(ACCEPT_ENCODING, "identity").send();
-        let silences = self.watch.iter().map(|it| &it.0).chain([&host.silence]);
+        let silences = self.watch.iter().map(|it| &it.silence).chain([&host.silence]);
         let owed = Vec::from_iter(silences.map(Silence::on_sent));
         let response = match send().await {
             // A server may close an idle connection just as it is used again.
@@ -271,6 +282,13 @@ impl Requests {
         };
         let response = response.map_err(|it| Fault::new(root_cause(it)))?;
         owed.into_iter().for_each(Owed::on_answered);
-        Ok(Answer { response, turns: Turns { host, since: Instant::now(), _permits: permits } })
+        let answer =
+            Answer { response, turns: Turns { host, since: Instant::now(), _permits: permits } };
+        if let Some(watch) = self.watch.as_ref().filter(|_| method == Method::HEAD) {
+            let is_small = answer.validator().bytes.is_some_and(|it| it <= SMALL);
+            let is_found = answer.response.status() == StatusCode::OK;
+            watch.is_urgent.store(watch.is_of_kept_file && is_found && is_small, Relaxed);
+        }
+        Ok(answer)
     }
 }

@@ -18,6 +18,6 @@ After `takedown --chunk` a mirror made no more versions, and a file that was tak
 
 **Cost.** A run may hold twice the quota, and one slice more. A resumed file is read once from the fabric.
 
-**Still open.** An on-miss fetch begins again after a failover, and an on-miss mirror does not fetch a file again for a lost chunk. A banned file with no validator is read in each run.
+**Still open.** An on-miss mirror does not fetch a file again for a lost chunk. A banned file with no validator is read in each run. The sweeps' origin takes no ranges, so only live tests resume.
 
 **Tests.** `test_mirror_roles.py`, and the failover in `test_hostile_origins.py`.

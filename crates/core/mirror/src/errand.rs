@@ -2,7 +2,7 @@
 
 use crate::fetch::{Ban, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::slice::{CHUNKS, Chunks, entry_at, is_default, shown};
-use crate::{Fault, Origin, Source, Validator};
+use crate::{Fault, Origin, Source, Trail, Validator};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
 use core::pin::pin;
 use futures_util::future::{Either, select, try_join_all};
@@ -88,6 +88,9 @@ pub struct Order {
     pub(crate) had: Option<Edition>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) ban: Option<Ban>,
+    /// How far an earlier owner has come.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) trail: Option<Trail>,
     /// What the role has heard is coming, and of how many pieces.
     pub(crate) coming: Option<Edition>,
     pub(crate) pieces: usize,
@@ -113,6 +116,8 @@ pub struct Report {
     pub(crate) is_silent: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) ban: Option<Ban>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) trail: Option<Trail>,
     pub(crate) ending: Option<Ending>,
 }
 
@@ -138,6 +143,11 @@ impl Report {
         Report { ending: Some(Ending::Failed(fault)), ..Report::default() }
     }
 
+    /// Whether its fetch has yet to get a body.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.read_bytes + self.stored_bytes == 0 && self.coming.is_none() && !self.has_ended()
+    }
+
     /// Whether nothing more will come of it.
     pub fn has_ended(&self) -> bool {
         self.ending.is_some()
@@ -157,7 +167,13 @@ impl Report {
     pub fn beyond(&self, order: &Order) -> Report {
         let known = if self.coming == order.coming { order.pieces } else { 0 };
         let pieces = self.pieces.iter().skip(known).take(REPORTED).copied().collect();
-        Report { id: order.id, pieces, ending: self.ending.clone(), ..*self }
+        Report {
+            id: order.id,
+            pieces,
+            trail: self.trail.clone(),
+            ending: self.ending.clone(),
+            ..*self
+        }
     }
 }
 
@@ -171,8 +187,8 @@ pub trait Note: Sync {
 struct Missed<'a, N> {
     terms: &'a Terms,
     path: &'a [u8],
-    had: Option<Edition>,
-    ban: Option<Ban>,
+    order: &'a Order,
+    on_trail: &'a (dyn Fn(Trail) + Sync),
     /// What a look has said just before.
     seen: Option<Validator>,
     cuts: Cuts,
@@ -181,11 +197,23 @@ struct Missed<'a, N> {
 
 impl<N: Note> Taker for Missed<'_, N> {
     fn has(&self, validator: &Validator) -> bool {
-        self.had.is_some_and(|it| it.is_that_of(&self.terms.source, validator))
+        self.order.had.is_some_and(|it| it.is_that_of(&self.terms.source, validator))
     }
 
     fn ban(&self) -> Option<Ban> {
-        self.ban
+        self.order.ban
+    }
+
+    fn trail(&self) -> Option<&Trail> {
+        self.order.trail.as_ref()
+    }
+
+    fn on_trail(&self) -> Option<&(dyn Fn(Trail) + Sync)> {
+        Some(self.on_trail)
+    }
+
+    fn on_noted(&self, hash: Hash, bytes: u64) {
+        let _has_no_limit = self.on_stored(hash, bytes, true);
     }
 
     fn on_read(&self, bytes: u64) {
@@ -224,6 +252,11 @@ impl<N: Note> Taker for Missed<'_, N> {
 }
 
 impl Order {
+    /// Whether the dataset has a file there, whose readers wait for this.
+    pub fn is_of_kept_file(&self) -> bool {
+        self.had.is_some()
+    }
+
     /// Does it, and keeps `report` up to date.
     pub async fn run<S: Fabric>(
         &self,
@@ -244,7 +277,8 @@ impl Order {
                 };
             };
             let seen = origin.look(path).await.ok().flatten();
-            let missed = Missed { terms, path, had: self.had, ban: self.ban, seen, cuts, report };
+            let on_trail = &|trail| report.note(|it| it.trail = Some(trail));
+            let missed = Missed { terms, path, order: self, on_trail, seen, cuts, report };
             if let Some(seen) = &missed.seen {
                 if missed.has(seen) {
                     return Ok(Ending::Same);

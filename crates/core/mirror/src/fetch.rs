@@ -137,6 +137,9 @@ pub(crate) trait Taker: Sync {
         None
     }
 
+    /// Hears of each piece that an earlier owner has stored, in order and before all others.
+    fn on_noted(&self, _hash: Hash, _bytes: u64) {}
+
     /// Hears that so many more bytes have come.
     fn on_read(&self, _bytes: u64) {}
 
@@ -279,7 +282,10 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
         let mut noted = blazer.trail.stored;
         let chunks = chunks.try_filter(move |it| {
             let is_noted = it.is_piece && noted > 0;
-            noted = noted.saturating_sub(if is_noted { it.bytes.len() as u64 } else { 0 });
+            if is_noted {
+                noted = noted.saturating_sub(it.bytes.len() as u64);
+                taker.on_noted(it.hash, it.bytes.len() as u64);
+            }
             core::future::ready(!is_noted)
         });
         let mut stored = storing(self.datasets, self.pin, chunks.boxed(), self.window);

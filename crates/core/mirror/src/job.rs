@@ -11,7 +11,7 @@ use percent_encoding::percent_decode_str;
 use selvedge_dataset::catalog::{Commit, Draft};
 use selvedge_dataset::{Error, Node};
 use selvedge_role::stored;
-use selvedge_types::Duration;
+use selvedge_types::{Duration, Hash};
 
 /// After so many passes in a row that found changes, the origin is reported as restless.
 const PASSES: u32 = 8;
@@ -58,6 +58,11 @@ pub(crate) struct Job {
     new_bytes: u64,
     #[serde(default)]
     trails: Vec<Trail>,
+    /// The chunks for which its last commit was refused, and whether its tree still has their files.
+    #[serde(default)]
+    holes: Vec<Hash>,
+    #[serde(default)]
+    has_holes: bool,
 }
 
 /// What follows a slice.
@@ -111,6 +116,8 @@ impl Job {
             reported,
             new_bytes,
             trails,
+            holes: Vec::new(),
+            has_holes: false,
         }
     }
 
@@ -122,6 +129,13 @@ impl Job {
     /// Whether the origin has changed in so many passes that another is no progress.
     pub fn is_restless(&self) -> bool {
         self.progress.passes >= PASSES
+    }
+
+    /// Has the files with these holes fetched again, and says so, unless that has just been tried.
+    pub fn mend(&mut self, holes: Vec<Hash>) -> bool {
+        self.has_holes = !holes.is_empty() && holes != self.holes;
+        self.holes = holes;
+        self.has_holes
     }
 
     /// Where its pass is, for people.
@@ -144,6 +158,7 @@ impl Job {
             quota: self.draft.quota,
             may_shrink,
             trails: self.trails.clone(),
+            holes: if self.has_holes { self.holes.clone() } else { Vec::new() },
             banned: banned.into(),
         }
     }
@@ -167,6 +182,7 @@ impl Job {
         self.has_fresh |= sliced.has_fresh;
         self.oldest = self.oldest.into_iter().chain(sliced.oldest).min();
         self.after = sliced.after.clone().unwrap_or_default();
+        self.has_holes &= sliced.fault.is_some();
         // After a fault the origin may no longer resume.
         let is_ahead =
             |it: &Trail| percent_decode_str(&it.path).gt(percent_decode_str(&self.after));

@@ -20,7 +20,7 @@ const LAST_RETRY_MS: u64 = 3_600_000;
 /// An open draft keeps its catalog from freeing space, so what has been fetched waits for no longer.
 /// No origin is left alone for longer either.
 const PATIENCE_MS: u64 = 24 * 3_600_000;
-/// After so many holes one job fetches everything again, which mends what the fabric has lost.
+/// After so many holes that name no file, one job fetches everything again.
 const AFRESH: u32 = 2;
 /// A mirror is stale once it has missed two periods and this much, unless its run has moved within this.
 const SLACK_MS: u64 = 60_000;
@@ -281,6 +281,9 @@ impl Mirror {
                 let error = selvedge_dataset::Error::from(error);
                 let fault = Fault::new(error.to_string());
                 match Ruin::of(&error) {
+                    _ if self.job.as_mut().is_some_and(|it| it.mend(error.holes())) => {
+                        Duration::from_millis(FIRST_RETRY_MS)
+                    }
                     // The order that has fenced it is on its way here, and decides about its work.
                     _ if error.is_fenced() => self.on_fault(cx, fault),
                     ruin => self.give_up(cx, fault, ruin.unwrap_or(Ruin::Refused)),

@@ -58,6 +58,9 @@ pub struct Slice {
     /// How far earlier owners' downloads have come. These alone may change from poll to poll.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) trails: Vec<Trail>,
+    /// Chunks that the tree lacks. If there are any, it only takes their files out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) holes: Vec<Hash>,
     /// The files that earlier slices have found taken down.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) banned: Vec<Ban>,
@@ -394,6 +397,9 @@ impl Slice {
         meter: &Meter,
         on_trail: &(dyn Fn(Trail) + Sync),
     ) -> Result<Sliced, Stop> {
+        if let Some(root) = self.root.filter(|_| !self.holes.is_empty()) {
+            return Ok(self.drop_holes(datasets, cuts, root).await?);
+        }
         let (after, is_full) =
             (Vec::from_iter(percent_decode_str(&self.after)), AtomicBool::new(false));
         let mut walk = self.root.map(|root| datasets.walk(root));
@@ -451,6 +457,23 @@ impl Slice {
         let storing = store(datasets, self.pin, rests.try_flatten().boxed(), CHUNKS, &stored);
         futures_util::future::select(pin!(storing), pin!(clock)).await.factor_first().0?;
         Ok(self.apply(datasets, cuts, tally).await?)
+    }
+
+    /// The pass that follows fetches those files again, or finds them taken down.
+    async fn drop_holes<S: Fabric>(
+        &self,
+        datasets: &Datasets<S>,
+        cuts: Cuts,
+        root: Node,
+    ) -> Result<Sliced, Error> {
+        let paths = datasets.paths_with(root, &self.holes).await?;
+        let mut sliced = Sliced::default();
+        if !paths.iter().any(Vec::is_empty) {
+            let changes = (0..paths.len()).map(|it| (it, None)).collect();
+            let tally = Tally { paths: (0..).zip(paths).collect(), changes, ..Tally::default() };
+            sliced = self.apply(datasets, cuts, tally).await?;
+        }
+        Ok(Sliced { after: Some(String::new()), compared: 0, ..sliced })
     }
 
     /// Says what becomes of one place, and gives the chunks that it has yet to store.

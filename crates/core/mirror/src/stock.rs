@@ -24,12 +24,14 @@ const COMMIT: &str = "commit";
 const HOLDS: &str = "holds";
 
 /// How many fetches run at once, and how many there may be. Checks have as many of their own.
-const RUNNING: usize = 16;
+/// Most of those wait for a connection, and a small change to a kept file passes them.
+const RUNNING: usize = 64;
 const WANTED: u64 = 1024;
 /// How many paths are remembered with a file, and how many with none. Strangers choose those.
 const MOST_FILES: u64 = 1_000_000;
 const MOST_OTHERS: u64 = 4096;
-/// The most files that one commit deletes for room.
+/// The most files that one commit puts, and that it deletes for room.
+const BATCHED: usize = 16;
 const EVICTED: usize = 128;
 /// How many pieces lie together.
 const PAGE: usize = 64;
@@ -449,7 +451,8 @@ impl Stock {
             let Fetch { path, had, report, pieces, .. } = fetch;
             let (pin, ban) =
                 (Some(draft.pin), RECORDS.get(cx, &key_of(&path))?.and_then(|it| it.ban));
-            orders.push(Order { id, path, pin, had, ban, coming: report.coming, pieces });
+            let Report { coming, trail, .. } = report;
+            orders.push(Order { id, path, pin, had, ban, trail, coming, pieces });
         }
         orders.extend(checks::running(cx)?);
         Ok(orders)
@@ -459,6 +462,9 @@ impl Stock {
     fn on_report(&mut self, cx: &mut Context, mut report: Report) -> Result<Option<Ending>> {
         let id = report.id;
         let Some(mut fetch) = ORDERS.get(cx, &id)? else { return self.on_checked(cx, report) };
+        if report.is_blank() && report.is_silent == fetch.report.is_silent {
+            return Ok(None);
+        }
         self.read_bytes += report.read_bytes.saturating_sub(fetch.report.read_bytes);
         if report.coming.is_some() && report.coming != fetch.report.coming {
             (fetch.pieces, fetch.report) = (0, Report::default());
@@ -476,7 +482,8 @@ impl Stock {
             }
         }
         fetch.pieces += core::mem::take(&mut report.pieces).len();
-        // A new owner begins the file again, and readers keep what they have.
+        // A new owner may begin the file again, and readers keep what they have.
+        report.trail = report.trail.or(fetch.report.trail);
         report.coming = report.coming.or(fetch.report.coming);
         report.confirmed = report.confirmed.max(fetch.report.confirmed);
         fetch.report = report;
@@ -504,7 +511,7 @@ impl Stock {
             let is_under =
                 |a: &str, b: &str| a.strip_prefix(b).is_some_and(|it| it.starts_with('/'));
             let clashes = |it: &(u64, String, _)| is_under(&it.1, &path) || is_under(&path, &it.1);
-            if batch.fetches.len() == RUNNING || batch.fetches.iter().any(clashes) {
+            if batch.fetches.len() == BATCHED || batch.fetches.iter().any(clashes) {
                 has_more = true;
                 break;
             }

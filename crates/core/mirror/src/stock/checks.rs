@@ -9,8 +9,8 @@ pub(super) const CHECKS: Map<u64, Fetch> = Map::new("c");
 
 pub(super) fn running(cx: &Context) -> Result<Vec<Order>> {
     let order = |(id, Fetch { path, had, .. })| {
-        let (pin, ban, coming, pieces) = Default::default();
-        Order { id, path, pin, had, ban, coming, pieces }
+        let (pin, ban, trail, coming, pieces) = Default::default();
+        Order { id, path, pin, had, ban, trail, coming, pieces }
     };
     CHECKS.iter(cx).take(RUNNING).map(|it| it.map(order)).collect()
 }
