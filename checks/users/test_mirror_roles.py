@@ -21,6 +21,7 @@ __all__ = ["allowed", "origin"]
 def trickle(request: Handler, data: bytes, step: int, gate: threading.Event) -> bool:
     """Sends `step` bytes each tenth of a second, and the rest once `gate` is open."""
     request.answer(200, data, len(data), ETag=f'"{hash(data)}"')
+    request.close_connection = False
     for at in range(0, len(data) * (request.command == "GET"), step):
         request.wfile.write(data[at : at + step])
         gate.wait(0.1)
@@ -176,8 +177,7 @@ def test_a_chunk_that_is_taken_down_costs_only_its_file(fabric: Fabric, origin: 
     assert (origin.reads["banned"], origin.reads["000"]) == (2, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError)
-def test_known_issue_a_miss_does_not_mend_a_lost_chunk(fabric: Fabric, origin: Slow) -> None:
+def test_a_file_with_a_lost_chunk_is_fetched_again_after_sync(fabric: Fabric, origin: Slow) -> None:
     data = origin.files["rots"] = random.randbytes(20_000)
     add(fabric, origin.url)
     Client.local(fabric.folder).datasets.open("obs/rots")
@@ -189,9 +189,6 @@ def test_known_issue_a_miss_does_not_mend_a_lost_chunk(fabric: Fabric, origin: S
                 file.seek(at)
                 spoilt += bool(file.write(bytes(32)))
     assert spoilt >= 3
-    for _ in range(2):
-        ask(fabric, "mirror", "sync", "obs")
-        if (status := get(fabric, "rots")[0]) == 200:
-            return
-        assert status == 503
-    raise TimeoutError("the file was not fetched again")
+    assert get(fabric, "rots")[0] == 503
+    ask(fabric, "mirror", "sync", "obs")
+    assert all(get(fabric, it) == (200, origin.files[it]) for it in ["000", "rots"])

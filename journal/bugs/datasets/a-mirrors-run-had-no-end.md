@@ -13,11 +13,11 @@ After `takedown --chunk` a mirror made no more versions, and a file that was tak
 - After eight passes a slice is no progress, so the waits grow, `mirror sync` returns, and the job ends within a day. A day from the first pass would end sound runs of very large origins.
 - A mirror is stale unless its run has compared or stored something within a minute, and says where that stands.
 - Each 2 s a download that can resume stores a chunk that lists its new pieces and names the list before. The role keeps the last one's hash. A new owner reads those pieces back, for the file's hash, and asks the origin for the rest under the same validator. Listing pieces in the role would have put 40 bytes for each into its turns.
-- A commit that is refused for holes has their files taken out of the job's tree, and the next pass fetches them again.
+- A commit that is refused for holes has their files taken out of the job's tree, and the next pass fetches them again. An on-miss mirror drops them from its next version, and fetches each at its next read.
 - A file whose name or chunk is taken down is remembered by its validator: in its record, or among a whole mirror's last 1,024.
 
 **Cost.** A run may hold twice the quota, and one slice more. A resumed file is read once from the fabric.
 
-**Still open.** An on-miss mirror does not fetch a file again for a lost chunk. A banned file with no validator is read in each run. The sweeps' origin takes no ranges, so only live tests resume.
+**Still open.** Only a commit's audit finds a hole, so a read of that file fails until one has. A banned file with no validator is read in each run. The sweeps' origin takes no ranges, so only live tests resume.
 
 **Tests.** `test_mirror_roles.py`, and the failover in `test_hostile_origins.py`.

@@ -383,6 +383,9 @@ pub struct Changes {
     pub(crate) root: Option<Node>,
     pub(crate) puts: Vec<(String, Foreign<Entry>)>,
     pub(crate) delete: Vec<String>,
+    /// Chunks that the tree lacks. What has them is taken out first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) holes: Vec<Hash>,
 }
 
 impl Changes {
@@ -392,14 +395,17 @@ impl Changes {
         datasets: &Datasets<S>,
         cuts: Cuts,
     ) -> Result<(Node, u64), Fault> {
+        let (root, dropped) = match self.root.filter(|_| !self.holes.is_empty()) {
+            Some(root) => drop_holes(datasets, self.pin, cuts, root, &self.holes).await?,
+            None => (self.root, 0),
+        };
         let decode = |it: &String| Vec::from_iter(percent_decode_str(it));
         let mut puts = Vec::from_iter(self.puts.iter().map(|it| (decode(&it.0), it.1.0.clone())));
         puts.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let delete = Vec::from_iter(self.delete.iter().map(decode));
         let is_file = |it: &Kind| !matches!(it, Kind::Folder(_));
         let paths = delete.iter().chain(puts.iter().map(|it| &it.0));
-        let files =
-            try_join_all(paths.map(|it| first_on(datasets, self.root, it, is_file))).await?;
+        let files = try_join_all(paths.map(|it| first_on(datasets, root, it, is_file))).await?;
         // It is the file itself for a deletion, and one above it for a put.
         let (deleted, displaced) = files.split_at(delete.len());
         let deleted = deleted.iter().zip(&delete).filter(|it| it.0.as_ref() == Some(it.1));
@@ -413,10 +419,27 @@ impl Changes {
         }
         let puts = tree.finish(&mut pages)?;
         let stored = pages.store(datasets, self.pin).await?;
-        let (root, laid) = datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
+        let (root, laid) = datasets.overwrite(self.pin, cuts, root, puts, &delete).await?;
         let (root, pruned) = prune(datasets, self.pin, cuts, root, &delete).await?;
-        Ok((root, stored + laid + pruned))
+        Ok((root, dropped + stored + laid + pruned))
     }
+}
+
+/// Takes out the files and folders that have these chunks. It also gives the size of the new pages.
+pub(crate) async fn drop_holes<S: Fabric>(
+    datasets: &Datasets<S>,
+    pin: PinId,
+    cuts: Cuts,
+    root: Node,
+    holes: &[Hash],
+) -> Result<(Option<Node>, u64), Error> {
+    let paths = datasets.paths_with(root, holes).await?;
+    if paths.iter().any(Vec::is_empty) {
+        return Ok((None, 0));
+    }
+    let (root, laid) = without(datasets, pin, cuts, root, &paths).await?;
+    let (root, pruned) = prune(datasets, pin, cuts, root, &paths).await?;
+    Ok((Some(root), laid + pruned))
 }
 
 /// Takes out the folders that the paths `deleted` have left empty. It also gives the size of the new pages.
@@ -434,13 +457,23 @@ pub(crate) async fn prune<S: Fabric>(
         let found = some.iter().map(|it| first_on(datasets, Some(root), it, is_empty));
         empty.extend(try_join_all(found).await?.into_iter().flatten());
     }
-    if empty.is_empty() {
+    without(datasets, pin, cuts, root, &Vec::from_iter(empty)).await
+}
+
+async fn without<S: Fabric>(
+    datasets: &Datasets<S>,
+    pin: PinId,
+    cuts: Cuts,
+    root: Node,
+    paths: &[Vec<u8>],
+) -> Result<(Node, u64), Error> {
+    if paths.is_empty() {
         return Ok((root, 0));
     }
     let mut pages = Chunks::default();
     let nothing = TreeBuilder::new(cuts).finish(&mut pages)?;
     pages.store(datasets, pin).await?;
-    datasets.overwrite(pin, cuts, Some(root), nothing, &Vec::from_iter(empty)).await
+    datasets.overwrite(pin, cuts, Some(root), nothing, paths).await
 }
 
 /// The path of the first entry on the way to `path` that is sought.

@@ -3,6 +3,7 @@
 //! **A file is deleted only once a listing has gone past its place, and its own address is gone too.**
 //! Either is enough if shrinking is allowed. A bucket's listing always is.
 
+use crate::errand::{drop_holes, prune};
 use crate::fetch::{Ban, Cut, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::job::Ruin;
 use crate::{Fault, Listed, Origin, Source, Trail, Validator};
@@ -398,7 +399,15 @@ impl Slice {
         on_trail: &(dyn Fn(Trail) + Sync),
     ) -> Result<Sliced, Stop> {
         if let Some(root) = self.root.filter(|_| !self.holes.is_empty()) {
-            return Ok(self.drop_holes(datasets, cuts, root).await?);
+            // The pass that follows fetches those files again, or finds them taken down.
+            let (root, stored_bytes) =
+                drop_holes(datasets, self.pin, cuts, root, &self.holes).await?;
+            return Ok(Sliced {
+                root,
+                stored_bytes,
+                after: Some(String::new()),
+                ..Sliced::default()
+            });
         }
         let (after, is_full) =
             (Vec::from_iter(percent_decode_str(&self.after)), AtomicBool::new(false));
@@ -457,23 +466,6 @@ impl Slice {
         let storing = store(datasets, self.pin, rests.try_flatten().boxed(), CHUNKS, &stored);
         futures_util::future::select(pin!(storing), pin!(clock)).await.factor_first().0?;
         Ok(self.apply(datasets, cuts, tally).await?)
-    }
-
-    /// The pass that follows fetches those files again, or finds them taken down.
-    async fn drop_holes<S: Fabric>(
-        &self,
-        datasets: &Datasets<S>,
-        cuts: Cuts,
-        root: Node,
-    ) -> Result<Sliced, Error> {
-        let paths = datasets.paths_with(root, &self.holes).await?;
-        let mut sliced = Sliced::default();
-        if !paths.iter().any(Vec::is_empty) {
-            let changes = (0..paths.len()).map(|it| (it, None)).collect();
-            let tally = Tally { paths: (0..).zip(paths).collect(), changes, ..Tally::default() };
-            sliced = self.apply(datasets, cuts, tally).await?;
-        }
-        Ok(Sliced { after: Some(String::new()), compared: 0, ..sliced })
     }
 
     /// Says what becomes of one place, and gives the chunks that it has yet to store.
@@ -579,7 +571,7 @@ impl Slice {
         let puts = tree.finish(&mut pages)?;
         let stored = pages.store(datasets, self.pin).await?;
         let (root, laid) = datasets.overwrite(self.pin, cuts, self.root, puts, &delete).await?;
-        let (root, pruned) = crate::errand::prune(datasets, self.pin, cuts, root, &delete).await?;
+        let (root, pruned) = prune(datasets, self.pin, cuts, root, &delete).await?;
         Ok(Sliced { root: Some(root), stored_bytes: stored + laid + pruned, ..sliced })
     }
 }

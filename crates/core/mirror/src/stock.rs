@@ -186,6 +186,9 @@ pub(crate) struct Stock {
     /// How far the search for those has come, as in a URL.
     #[serde(default)]
     surveyed: String,
+    /// The chunks for which the last commit was refused. The next drops their files.
+    #[serde(default)]
+    holes: Vec<Hash>,
 }
 
 #[stored(closed, crate = selvedge_role)]
@@ -200,6 +203,8 @@ struct Batch {
     /// The most bytes that the tree may have before, so that it fits afterwards.
     #[serde(default, skip_serializing_if = "is_default")]
     room: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    holes: Vec<Hash>,
     #[serde(default, skip_serializing_if = "is_default")]
     surveyed: String,
 }
@@ -532,6 +537,7 @@ impl Stock {
             batch.evicted.push(path);
         }
         batch.room = Some(max_bytes.saturating_add(self.held.bytes).saturating_sub(bytes));
+        batch.holes = core::mem::take(&mut self.holes);
         // It goes on only if this commit finds the tree too large still.
         batch.surveyed = core::mem::take(&mut self.surveyed);
         self.is_asked =
@@ -576,6 +582,9 @@ impl Mirror {
                 if self.epoch == batch.epoch {
                     self.note_success(cx, number, batch.begun);
                 }
+            }
+            Err(_) if !self.stock.holes.is_empty() && batch.holes.is_empty() => {
+                self.stock.is_asked = true;
             }
             Err(fault) if self.epoch == batch.epoch => {
                 self.faults = self.faults.saturating_add(1);
@@ -675,7 +684,8 @@ async fn commit(flow: Flow<'_, Mirror>, batch: &Batch) -> Result<Result<u64, Fau
     }
     let oldest_change =
         Some(puts.iter().map(|it| it.1.0.modified.seconds).fold(i64::MAX, i64::min));
-    let errand = Errand::Lay(Changes { pin: draft.pin, root, puts, delete });
+    let errand =
+        Errand::Lay(Changes { pin: draft.pin, root, puts, delete, holes: batch.holes.clone() });
     let laid: Result<(Node, u64), Fault> = flow.outside(FETCHES, &errand).await?;
     // A draft that is not committed ends with its lease.
     let (root, pages) = match laid {
@@ -695,5 +705,13 @@ async fn commit(flow: Flow<'_, Mirror>, batch: &Batch) -> Result<Result<u64, Fau
         Ok((me.epoch == epoch).then(|| me.sign(commit)))
     })?;
     let Some(commit) = commit else { return Ok(Err(Fault::new("the mirror has changed"))) };
-    Ok(Ok(flow.call(Catalog::of(flow.name()).commit(commit)).await?.number))
+    let made = flow.call(Catalog::of(flow.name()).commit(commit)).await;
+    let holes = made.clone().err().map(|it| selvedge_dataset::Error::from(it).holes());
+    if let Some(holes) = holes.filter(|it| !it.is_empty() && *it != batch.holes) {
+        flow.step_with("holes", holes, |me, _, holes| {
+            me.stock.holes = holes;
+            Ok(())
+        })?;
+    }
+    Ok(Ok(made?.number))
 }
