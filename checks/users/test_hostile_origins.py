@@ -12,7 +12,7 @@ from selvedge_client import Client
 
 from .conftest import LIMIT_S, Fabric
 from .hostile import FILE, Hostile, hostile
-from .test_origins import Tree, ask, files_in, run, until
+from .test_origins import Tree, ask, files_in, mirrored, run, until
 
 # A mirror follows an origin that has any habit of each row.
 BOTH = [["pages"], ["signed"], ["drifting times", "future times", "no length", "breaks"]]
@@ -199,4 +199,4 @@ def test_a_download_goes_on_where_it_was_after_a_failover(fabric: Fabric, more: 
         fabric.kill(at)
         assert not more or read.result().data == origin.files[FILE]
         ask(fabric, "mirror", "sync", "obs")
-        assert origin.sent < 50_000_000 and versions(fabric, "obs")[-1] == origin.files
+        assert origin.sent < 50_000_000 and mirrored(fabric) == origin.files
