@@ -228,3 +228,11 @@ def test_every_step_and_range_of_an_address_may_be_escaped(fabric: Fabric) -> No
     for version in ["1", "latest", "v1.0"]:
         answer = urllib3.request("GET", f"{fabric.url(0)}/d/obs/{version}/f?bytes=4%2D5")
         assert (answer.status, answer.data) == (206, b"45")
+
+
+def test_a_commit_of_too_many_deletions_is_refused_for_that(fabric: Fabric) -> None:
+    datasets, paths = Client.local(fabric.folder).datasets, [f"{it:030}" for it in range(1200)]
+    datasets.publish("obs", dict.fromkeys([*paths, "kept"], b"1"))
+    with pytest.raises(RequestError, match="too long"):
+        datasets.commit("obs", delete=paths)
+    assert datasets.commit("obs", delete=paths[:500]) == 2

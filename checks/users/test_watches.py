@@ -182,3 +182,12 @@ def test_only_a_page_of_an_allowed_origin_calls_roles(
         "an origin is like"
         in subprocess.run(line, capture_output=True, text=True, check=False).stderr
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_a_watch_leaves_out_versions_that_are_retired_at_once(fabric: Fabric) -> None:
+    datasets = client(fabric).datasets
+    for number in range(3):
+        datasets.publish("obs", {"f": bytes([number])}, keep=1)
+    with closing(datasets.watch("obs", after=1)) as watch:
+        assert next(watch)["version"] == 2

@@ -21,3 +21,5 @@ A true MD5 would have to be stored with each file, and a false one makes other t
 The same test found that a tag with a dot could not be read from Python, since the gateway decoded every step of an address but the version, and that `?bytes=` was neither decoded nor kept by a redirect. `test_every_step_and_range_of_an_address_may_be_escaped` shows those.
 
 Its worst find was that zarr read zeros behind a proxy that answers an outage with 302. Python took any redirect for a folder, and zarr takes a folder for an absent chunk. Now only a redirect that names a version counts, and any other goes on to the next peer. `test_a_proxys_redirect_shows_no_folder` shows it.
+
+Python also called a commit of 1,200 deletions unknown, since the bare 431 passed for a proxy's answer. It is now a refusal with its cause. The paths still go in the address, so such a commit must be split.

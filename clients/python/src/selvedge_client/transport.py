@@ -27,6 +27,8 @@ SHORT_WAIT = 10.0
 # A body is sent in blocks, and one of up to this size needs no `Wait`.
 BLOCK_BYTES = 1 << 16
 TRANSIENT = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT)
+# Whoever gives one of these has not read the request, and so has not passed it on.
+TOO_LONG = (HTTPStatus.REQUEST_URI_TOO_LONG, HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE)
 # The code of an answer that is not a gateway's. It does not say whether the request ran.
 FOREIGN = "http"
 
@@ -238,6 +240,9 @@ def _was_never_sent(error: HTTPError) -> bool:
 
 
 def _error_of(response: urllib3.BaseHTTPResponse) -> RequestError:
+    if response.status in TOO_LONG:
+        cause = "the request's head is too long, as when one commit deletes hundreds of paths"
+        return RequestError(response.status, "too_large", cause)
     try:
         answer = json.loads(response.data)
         return RequestError(response.status, answer["error"], answer["cause"])
