@@ -31,3 +31,5 @@
 **What stays.** In a roster of over 17, nine clones whose resolvers agree among themselves vouch for each other.
 
 **Tests.** `names.rs` and `machines_that_resolve_their_own_names_fork_nothing` in membership's model, and `claims.rs` of the links. In sweeps, two of three twins now claim their originals' addresses, and the planted bug `member-trusts-claims` is the old behaviour.
+
+**A bug that this brought.** A peer whose method runs away tells the role's holders over new links, which claimed nothing and so were refused as a copy's. Each runaway then cost a second peer. `runaways.rs` failed in the full run of the checks, and six times of six alone. Those links now say that their process was admitted.

@@ -8,7 +8,7 @@ use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, Sender};
 use selvedge_types::operation::Runaway;
 use selvedge_types::request::{Answer, Request, RequestKind, Response};
 use selvedge_types::{Bytes, OpId};
-use selvedge_view::View;
+use selvedge_view::{Claim, View};
 use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
@@ -88,6 +88,8 @@ fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
         let credentials = lock(&RENEWED).clone().unwrap_or(credentials);
         let unused = listen((settings.listen.ip(), 0).into())?;
         let mut links = Links::of_peer(&credentials, site, advertise, unused, limits)?;
+        // Only a process that a view has listed runs methods.
+        links.set_claim(Claim { was_admitted: true, ..Claim::default() });
         for to in awaited.iter().copied().chain(others.filter_map(address)) {
             links.send(Outgoing { to, lane: Lane::Control, frame: frame.clone() });
         }
