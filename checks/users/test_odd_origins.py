@@ -116,3 +116,28 @@ def test_a_buckets_object_may_be_html_under_any_name(fabric: Fabric, site: Site)
     stored = file(TEMPLATE, HTML | {"x-amz-request-id": "1"})
     site.answers = {"/pub/": (200, {}, listing), "/pub/a.tmpl": stored}
     assert follow(fabric, "s3://pub", f"--endpoint={site.url}") == {"a.tmpl": TEMPLATE}
+
+
+def test_a_body_must_fit_its_buckets_listing_or_be_newer(fabric: Fabric, site: Site) -> None:
+    def listing(size: int, year: int) -> Answer:
+        row = f"<Key>a</Key><ETag>{year}</ETag><Size>{size}</Size>"
+        row += f"<LastModified>{year}-01-01T00:00:00Z</LastModified>"
+        return 200, {}, f"<ListBucketResult><Contents>{row}</Contents></ListBucketResult>".encode()
+
+    cached = file(b"1", {"Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"})
+    site.answers = {"/pub/": listing(1, 2020), "/pub/a": cached}
+    assert follow(fabric, "s3://pub", f"--endpoint={site.url}") == {"a": b"1"}
+    for answer in [cached, (200, {}, b"Back soon")]:
+        site.answers = {"/pub/": listing(2, 2021), "/pub/a": answer}
+        assert "another size than its listing" in run(fabric, "mirror", "sync", "obs").stderr
+    assert mirrored(fabric) == {"a": b"1"}
+    site.answers["/pub/a"] = file(b"333", {"Last-Modified": "Sat, 01 Jan 2022 00:00:00 GMT"})
+    ask(fabric, "mirror", "sync", "obs")
+    assert mirrored(fabric) == {"a": b"333"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_html_under_a_datas_name_stops_a_mirror(fabric: Fabric, site: Site) -> None:
+    site.answers = {"/": page("a.jinja"), "/a.jinja": file(TEMPLATE, HTML)}
+    ask(fabric, "mirror", "add", "obs", site.url)
+    assert "a web page comes in its place" not in run(fabric, "mirror", "sync", "obs").stderr

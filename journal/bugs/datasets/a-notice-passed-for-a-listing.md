@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | nginx sent one folder to `/maintenance/`, which linked home and to a status page. The run succeeded, with that page in place of the folder's files | A link to `/` counted as a listing's link to its parent, and the second proof was sought under the redirect's target | That link counts for nothing, and "Parent Directory" marks a listing. A file is absent only if its own address says so too |
+| A bucket listed a new object, and its proxy gave a notice or the old one with 200. That was kept | Nothing compared a body with its row | A body of another size than its row must be newer than that |
 | A folder whose only link had `rel="next"` was left out, and such a link to a PDF was a fault | Each was taken for a page of the listing | It is a folder if it has names of its own. Data is no page |
 | `README?dl=1` was left out, beside `a.csv?dl=1` | Only names of data could have a query | So may any name whose query has the same words as theirs |
 | A Selvedge gateway with an empty folder could not be mirrored | Its `<title>` counted as a notice's text | It does not |

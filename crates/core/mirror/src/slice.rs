@@ -492,6 +492,7 @@ impl Slice {
             _ => None,
         });
         let (path, source) = (&path, &self.source);
+        let row = validator.clone().filter(|_| origin.lists_all());
         let ban = Ban::among(&self.banned, path);
         let mut visit = Visit { slice: self, meter, path, old: None, ban, on_trail };
         if let Some((old, had)) = old.as_deref().filter(|it| it.modified.nanos > 0).zip(had) {
@@ -517,7 +518,24 @@ impl Slice {
         let rigour = if self.is_only_pass { Rigour::Drift } else { Rigour::NextPass };
         let (pin, window) = (self.pin, CHUNKS);
         let fetch = Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had };
+        // What has another size than its bucket's listing says must be newer than that.
+        let is_behind = |modified: Option<i64>, bytes: u64| {
+            row.as_ref()
+                .is_some_and(|it| it.bytes.is_some_and(|it| it != bytes) && modified < it.modified)
+        };
+        let is_old_behind =
+            |it: &Entry| is_behind(Some(it.modified.seconds), it.kind.totals().bytes);
+        let behind = || {
+            Fault::new(format!(
+                "{} comes with another size than its listing has, and is not newer",
+                shown(path)
+            ))
+        };
         let ending = match fetch.run(&visit).await? {
+            Got::File(validator, file, _) if is_behind(validator.modified, file.bytes()) => {
+                Err(behind())?
+            }
+            Got::Same if visit.old.is_some_and(is_old_behind) => Err(behind())?,
             Got::File(validator, file, rest) => {
                 let is_new = had != Some(file.hash());
                 meter.repeated_bytes.fetch_add(if is_new { 0 } else { file.bytes() }, Relaxed);
