@@ -28,5 +28,6 @@ A review of the design and two independent tests found this on real processes. A
 A first view that only marked the empty peer down was not a cold start, which let a clone's original in. It now is one.
 
 **What is left.** An operator who names a peer whose volume is only late still gives its data up. A holder that was down at an order, and returns from a reboot, needs the order again, since it may have an old disk. `status` says both.
+A true folder still counts as an old copy if another start of its peer was admitted meanwhile: one of two empty starts without a power cut, the second too while the first is down to be mounted, or a mount point that has served before. Slots then wait for orders, which lose nothing once the volumes are back.
 
 **Tests.** `wire/late_volumes.rs`, with each rule switched off by a planted bug. Sweeps draw late volumes and damaged views after a power cut, and catch `empty-start-replaces-folder`.

@@ -21,6 +21,7 @@ A damaged journal now costs the votes, and leaves the data doubted. A boot recor
 - The mark was first to vouch for the data whenever it named the listed start. But old files that are put back beside a newer mark would then pass for the listed folder. It speaks only in place of a damaged journal, which then records that.
 
 **What is left.** A folder that has lost both records counts as of a founding that drew no id, as it did before, and so stays out of any other. To let it in would bring the first bug back.
-Seeds 402, 3419 and 3518 met that once the mark was among the simulator's files. Its `lose_files` now spares the mark, which it could never delete before.
+Seeds 402, 3419 and 3518 met that once the mark was among the simulator's files. Its `lose_files` first spared the mark, which [a review](../../reviews/folders-and-orders-were-tried.md) undid.
+Such a peer named a history that it never had, and gave no advice. Its `status` now asks for an empty folder, and the simulated operator gives it one.
 
 **Tests.** `verdict.rs` tries every combination of facts. `wire/folders.rs` damages each part of the journal, and catches the planted `folder-forgets-its-history`. `a_take_over_ends_though_most_of_its_party_are_on_empty_folders` has the fourth.

@@ -24,7 +24,7 @@ mod wire;
 
 pub use addresses::Sighting;
 pub use foothold::Foothold;
-pub use machine::{AWAITS_VIEW, Admission, Membership};
+pub use machine::{AWAITS_VIEW, Admission, LOST_HISTORY, Membership};
 pub use requests::{Began, ChangeRequest, DatedRequest};
 pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;

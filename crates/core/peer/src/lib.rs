@@ -49,7 +49,9 @@ pub use selvedge_holder::local_store::{Pos, Record};
 pub use selvedge_holder::replication::{ReplicationMessage, Step};
 pub use selvedge_load::admission::AdmissionTuning;
 pub use selvedge_load::delay::Pressure;
-pub use selvedge_membership::{Foothold, Identity, SoleRights, founding_files, paxos::Quorum};
+pub use selvedge_membership::{
+    Foothold, Identity, LOST_HISTORY, SoleRights, founding_files, paxos::Quorum,
+};
 pub use selvedge_repair::anti_entropy::AntiEntropyMessage;
 pub use selvedge_repair::health::{Cause, Condition, Drain, Trouble, Verdict};
 pub use selvedge_repair::restore::Restoring;

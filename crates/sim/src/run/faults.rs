@@ -19,6 +19,8 @@ pub struct Aftermath {
     copies: Table<NodeId, Files>,
     /// The folders whose volumes have yet to be mounted.
     unmounted: Table<NodeId, Files>,
+    /// The peers whose folders a fault has robbed of the mark of their history.
+    pub unmarked: BTreeSet<NodeId>,
     /// When the next copies are due, if they are made again and again.
     pub copy_at: Option<Nanos>,
     /// Peers to start once they have stopped.
@@ -100,9 +102,12 @@ impl Runner<'_> {
             Action::LoseFiles { peer, ppm } => {
                 self.note_damage(peer as NodeId);
                 self.aftermath.replaced.remove(&(peer as NodeId));
-                self.world.with(peer as NodeId, |node, local, _| {
+                let took_mark = self.world.with(peer as NodeId, |node, local, _| {
+                    let had_mark = node.disk.files.is_marked();
                     node.disk.lose_files(&mut local.rng, ppm, node.process.is_some());
+                    had_mark && !node.disk.files.is_marked()
                 });
+                self.aftermath.unmarked.extend(took_mark.then_some(peer as NodeId));
             }
             Action::Repaired(peer) => {
                 self.aftermath.has_repaired = true;
@@ -166,7 +171,7 @@ impl Runner<'_> {
         });
     }
 
-    fn halt(&mut self, id: NodeId, has_power: bool) {
+    pub(super) fn halt(&mut self, id: NodeId, has_power: bool) {
         self.aftermath.restarts.remove(&id);
         self.world.with(id, |node, local, shared| node.halt(local, shared, has_power));
         self.exited(id, if has_power { Life::Exited } else { Life::Dark });
@@ -183,7 +188,7 @@ impl Runner<'_> {
         }
     }
 
-    fn restart(&mut self, id: NodeId, disk: Disk) {
+    pub(super) fn restart(&mut self, id: NodeId, disk: Disk) {
         if self.world.node(id).process.is_some() {
             self.aftermath.restarts.insert(id, disk);
             return;

@@ -3,8 +3,8 @@
 use super::Runner;
 use crate::check::Outlook;
 use crate::world::{Nanos, NodeId, SECOND};
-use selvedge_peer::{Input, Status};
-use selvedge_scenario::{Director, peer_name};
+use selvedge_peer::{Input, LOST_HISTORY, Status};
+use selvedge_scenario::{Director, Disk, peer_name};
 use selvedge_types::OpId;
 use selvedge_types::operation::{Operation, Order};
 
@@ -55,6 +55,7 @@ impl Runner<'_> {
     pub(super) fn operate(&mut self) {
         self.repeat_removals();
         self.revoke();
+        self.replace_nameless_folders();
         let world = &self.world;
         let Some(operator) = self.operator.as_mut().filter(|it| it.next_look <= world.now) else {
             return;
@@ -69,6 +70,22 @@ impl Runner<'_> {
         if is_stuck && !unaided().is_whole(self.checkers.chain.newest()) {
             self.trace.announce(world.now, format!("the operator declares {name} lost"));
             self.order(lost, &Order::DeclareLost(peer_name(lost as usize)));
+        }
+    }
+
+    /// Data with no record of its history joins no fabric, and `status` asks for an empty folder. Unless
+    /// a fault has taken the mark, the peer stays out, and fails the run.
+    fn replace_nameless_folders(&mut self) {
+        let asks = |&node: &NodeId| {
+            let status = || self.world.status(node).unwrap_or_default();
+            !self.world.node(node).disk.files.is_marked()
+                && status().other_histories.iter().any(|it| it.contains(LOST_HISTORY))
+        };
+        for node in Vec::from_iter(self.aftermath.unmarked.iter().copied().filter(asks)) {
+            let name = peer_name(node as usize);
+            self.trace.announce(self.world.now, format!("the operator empties {name}'s folder"));
+            self.halt(node, true);
+            self.restart(node, Disk::Empty);
         }
     }
 

@@ -133,11 +133,9 @@ impl Disk {
             && self.failing + self.failing_reads + self.slowness == 0
     }
 
-    /// Deletes `ppm` in a million of the files, and at least one. The mark of the folder's history stays,
-    /// since data with no record of that joins no fabric.
+    /// Deletes `ppm` in a million of the files, and at least one.
     pub fn lose_files(&mut self, rng: &mut Rng, ppm: u32, is_running: bool) {
         let mut names: Vec<_> = self.files.0.keys().cloned().collect();
-        names.retain(|name| !name.starts_with("views.history-"));
         rng.shuffle(&mut names);
         names.truncate((names.len() * ppm as usize).div_ceil(1_000_000));
         let lost: Vec<_> =

@@ -208,6 +208,11 @@ impl FromIterator<(SmolStr, Vec<Bytes>)> for Files {
 }
 
 impl Files {
+    /// Whether it has the mark of its history.
+    pub fn is_marked(&self) -> bool {
+        self.0.keys().any(|name| name.starts_with("views.history-"))
+    }
+
     /// The size of all files together.
     pub fn bytes(&self) -> u64 {
         self.0.values().map(File::len).sum()

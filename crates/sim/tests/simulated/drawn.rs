@@ -42,3 +42,10 @@ fn a_saturated_machine_recovers_while_its_operator_repeats_removals() {
     let text = format!("{text}repeats_removals = true");
     crate::support::each_seed(1..9, |seed| assert_ok(&text, seed));
 }
+
+/// Such a folder stays out, until the operator does what its `status` says.
+#[test]
+fn a_fabric_recovers_from_a_folder_that_has_lost_its_views_and_its_mark() {
+    let text = include_str!("drawn/views-and-mark-are-lost.toml");
+    crate::support::each_seed(1..25, |seed| assert_ok(text, seed));
+}

@@ -50,6 +50,7 @@ use selvedge_types::{
     Cx, Duration, Event, Incarnation, PeerId, SmolStr, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
+pub use strangers::LOST_HISTORY;
 use strangers::Strangers;
 use strays::Search;
 use take_over::TakeOvers;

@@ -9,6 +9,10 @@ use selvedge_types::net::{Endpoint, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, History, PeerId, RateLimit, Source, Time};
 use selvedge_view::View;
 
+/// What a peer says whose folder has lost both its views and its mark.
+pub const LOST_HISTORY: &str = "this folder has data but no record of its history (to join, move \
+    it aside and start this peer on an empty folder)";
+
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Such processes are told of this one so often, and for up to a second's worth at once.
 const TELL_EVERY: Duration = Duration::from_millis(10);
@@ -136,7 +140,11 @@ impl Membership {
 
     fn describe(&self, address: SocketAddr, difference: Difference) -> String {
         let own = self.history();
+        let is_nameless = self.view.is_none() && !self.is_unbound() && own == History::default();
         match difference {
+            Difference::History(theirs) if is_nameless => {
+                format!("{LOST_HISTORY}, and the peer at {address} belongs to {theirs}")
+            }
             Difference::History(theirs) => {
                 format!("this folder belongs to {own}, and the peer at {address} to {theirs}")
             }

@@ -225,3 +225,30 @@ fn known_issue_a_late_volume_stays_out_once_an_order_has_named_its_peer() {
     fabric.wait(20);
     assert!(is_listed(&fabric, 0), "the true folder stays out");
 }
+
+/// While `p1` is down to be mounted, no vote is to spare, so the empty start of `p2` is admitted too.
+#[test]
+#[should_panic(expected = "slots wait for folders that are back")]
+fn known_issue_two_late_volumes_that_are_mounted_in_turn_need_orders() {
+    let mut fabric = written(5);
+    fabric.give(4, Input::Stop);
+    fabric.wait(10);
+    assert_all_have(&mut fabric, 1);
+    for node in 0..4 {
+        fabric.give(node, Input::Stop);
+    }
+    fabric.wait(5);
+    cut_power(&mut fabric);
+    let own = fabric.disks.clone();
+    fabric.disks[1..3].fill_with(|| Disk::new(0));
+    nodes(5).for_each(|node| fabric.start(node));
+    fabric.wait(20);
+    for node in [1, 2] {
+        fabric.peers[node] = None;
+        fabric.wait(10);
+        fabric.disks[node] = own[node].clone();
+        fabric.start(node);
+        fabric.wait(20);
+    }
+    assert!(!append_to_all(&mut fabric).contains(&None), "slots wait for folders that are back");
+}
