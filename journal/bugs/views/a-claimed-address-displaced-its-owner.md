@@ -28,7 +28,7 @@
 
 **Cost.** A start under a name takes one more round trip and a look-up. Behind NAT, a start with no boot record waits until its predecessor is marked down, or up to 5 s. A name that leads elsewhere for the other peers than for its own machine no longer votes. Nor does a peer that has moved behind a router with unchanged options, until `take-over`.
 
-**What stays.** In a roster of over 17, nine clones whose resolvers agree among themselves vouch for each other.
+**What stays.** In a roster of over 17, clones of several hosts whose resolvers agree among themselves vouch for each other. One host's peers [no longer do](an-image-vouched-for-itself.md).
 
 **Tests.** `names.rs` and `machines_that_resolve_their_own_names_fork_nothing` in membership's model, and `claims.rs` of the links. In sweeps, two of three twins now claim their originals' addresses, and the planted bug `member-trusts-claims` is the old behaviour.
 

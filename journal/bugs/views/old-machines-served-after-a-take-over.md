@@ -20,4 +20,4 @@ The greeting carries the take-over's age, so no two clocks are compared. A peer 
 
 **Cost.** Up to three vain dials a second for each peer that has taken part. The journal of views has one more kind of record, so the release before can't open such a folder.
 
-**Tests.** `replaced.rs` in membership's model. It replaces a test which showed that both sides served. About one seed in a hundred of a sweep now takes its fabric over before the read-back. Fabrics with peers behind NAT are not: on seed 2824 the order left out a running peer that it could not reach, which then exited with its data, as the manual says.
+**Tests.** `replaced.rs` in membership's model. It replaces a test which showed that both sides served. About one seed in a hundred of a sweep now takes its fabric over before the read-back. Its first sweep found that an order [left out peers behind NAT](a-take-over-missed-machines.md).

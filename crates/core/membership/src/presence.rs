@@ -8,7 +8,8 @@ use alloc::{boxed::Box, format, string::String};
 use selvedge_types::{Cx, Hash, Incarnation, PeerId, SmolStr, Time};
 use selvedge_view::{Claim, Member, MemberRequest, RULES, View};
 
-/// A name counts once the members that resolve it to a start make a majority with that, or are so many.
+/// A name counts once the members that resolve it to a start make a majority with that, or once so
+/// many of other hosts do. Those of its own host share its resolver, and an image has them too.
 const ENOUGH_VOUCHERS: usize = 8;
 
 /// How far an orderly stop has come.
@@ -100,8 +101,14 @@ impl Presence {
             return None;
         }
         let name = self.identity.foothold.own_name()?;
-        let is_short = self.vouchers.len() < ENOUGH_VOUCHERS.min(view.roster_len() / 2);
+        let others = self.vouchers.iter().filter(|&&it| !self.shares_host(view, it));
+        let is_short =
+            self.vouchers.len() < view.roster_len() / 2 && others.count() < ENOUGH_VOUCHERS;
         (is_short && self.member(view)?.anchor.as_ref() == Some(name)).then_some(name)
+    }
+
+    pub fn shares_host(&self, view: &View, peer: PeerId) -> bool {
+        self.id.is_some_and(|id| view.host_of(id) == view.host_of(peer))
     }
 
     /// What it says for its address on new links.

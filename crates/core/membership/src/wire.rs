@@ -128,6 +128,10 @@ pub enum TakeOverMessage {
     Replaced { by: History, age: Option<Duration> },
     /// A peer of the replaced history has not stopped for that. It says whether its fabric goes on.
     Runs { by: History, goes_on: bool },
+    /// The receiver has named this contact, which has not answered. It may be behind NAT.
+    Fetch(SocketAddr),
+    /// Passes that on. The receiver is to give its standing to this address, and so opens a link there.
+    Report(SocketAddr),
 }
 
 /// What a take-over must know of a process, besides the view and the history in its envelope.

@@ -23,10 +23,11 @@ impl Runner<'_> {
             && outlook.leaving.is_empty()
             && outlook.connected.len() == view.roster_len()
             && self.world.shared.net.cuts.is_empty();
-        // An order leaves out the peers that it can't dial, and those then need empty folders.
+        // An operator can give the order only to a peer that can be dialled.
         let (net, all) = (&self.world.shared.net, &outlook.connected);
-        let is_hidden = |&node: &NodeId| all.iter().any(|&other| net.nat(node, other).is_some());
-        if !self.world.shared.settings.take_over || !is_calm || all.iter().any(is_hidden) {
+        let is_open = |&node: &NodeId| all.iter().all(|&other| net.nat(node, other).is_none());
+        let takers = Vec::from_iter(all.iter().copied().filter(is_open));
+        if !self.world.shared.settings.take_over || !is_calm || takers.is_empty() {
             return Ok(());
         }
         self.begin("take-over");
@@ -51,7 +52,7 @@ impl Runner<'_> {
             (!has_gone_on).then(|| "no view has skipped".to_string())
         };
         for _ in 0..ATTEMPTS {
-            let taker = self.rng.pick(&outlook.connected);
+            let taker = self.rng.pick(&takers);
             self.give_take_over(taker, &outlook.connected);
             if self.wait(ORDER_LIFE.as_secs() * SECOND, waits)?.is_none() {
                 return self.await_recovery();

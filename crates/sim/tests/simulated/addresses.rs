@@ -73,6 +73,23 @@ fn a_fabric_is_taken_over_with_all_that_it_had_and_no_copy_displaces_a_peer() {
 }
 
 #[test]
+fn a_take_over_leaves_out_no_peer_behind_nat() {
+    let scenario = "
+        name = 'taken-over-behind-nat'
+        duration = '3s'
+        fabric = { peers = 9, sites = 3, roles = 5, slots = 16 }
+        network.site = [{ sites = [0], nat = true }]
+        load = { rate = 10, preload_chunks = 30 }
+        sim = { take_over = true }";
+    let scenario = Scenario::parse(scenario).unwrap();
+    each_seed(0..12, |seed| {
+        let run = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
+        assert!(run.report.ok, "seed {seed}: {}", run.report);
+        assert_eq!(run.marks.get("member-enlisted"), Some(&9), "seed {seed}");
+    });
+}
+
+#[test]
 fn a_fabric_whose_votes_go_through_relays_comes_back_at_new_addresses() {
     run("peers = 150, sites = 6", &restart("power_loss", "peers:100%"));
 }

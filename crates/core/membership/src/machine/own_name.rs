@@ -10,7 +10,7 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::{Cx, SmolStr, Time};
 use selvedge_view::{ANCHOR_BYTES, View};
 
-/// So many members are asked in each round.
+/// So many members are asked in each round, and further ones until so many are of other hosts.
 const ASKED: usize = 16;
 /// Further questions are dropped while the resolver has so many. They are repeated.
 const MOST_LOOK_UPS: usize = 256;
@@ -36,7 +36,7 @@ impl OwnName {
         self.rounds > 1
     }
 
-    fn look_up(&mut self, cx: &mut Cx, name: &SmolStr, asker: Option<SocketAddr>) {
+    pub fn look_up(&mut self, cx: &mut Cx, name: &SmolStr, asker: Option<SocketAddr>) {
         if !self.look_ups.contains_key(name) {
             if self.look_ups.len() >= MOST_LOOK_UPS || name.len() > ANCHOR_BYTES {
                 return;
@@ -60,7 +60,10 @@ impl Membership {
             // Each start begins after its own place, so that no member is asked by all.
             let first = self.presence.id.map_or(0, |it| it.0 as usize) + round * ASKED;
             let members = view.members().chain(view.members()).skip(first % view.roster_len());
-            for (peer, member) in members.take(ASKED.min(view.roster_len())) {
+            let members = Vec::from_iter(members.take(view.roster_len()));
+            let others = members.iter().filter(|it| !self.presence.shares_host(view, it.0));
+            let asked = Vec::from_iter(members.iter().take(ASKED).chain(others.take(ASKED)));
+            for &(peer, member) in asked {
                 if Some(peer) != self.presence.id && !self.presence.vouchers.contains(&peer) {
                     self.ask_for_name(cx, self.addresses.new_of(peer).unwrap_or(member.address));
                     // It may have moved too.
@@ -100,6 +103,7 @@ impl Membership {
             return;
         };
         found.iter().for_each(|&address| self.ask_for_name(cx, address));
+        self.on_left_name_leads(&name, &found);
         let by = self.presence.identity.name.clone();
         let answer = Message::NameLeads { name, found, by };
         for &to in &askers {

@@ -14,6 +14,8 @@ use selvedge_view::View;
 
 /// So many members are drawn for each question.
 const ASKED: usize = 3;
+/// So many seeds are too, in turn. A take-over finds a peer behind NAT only through one that it has reached.
+const SEEDS_ASKED: usize = 3;
 /// How long an answer counts.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
 /// How long a status names a stray that has asked.
@@ -23,6 +25,7 @@ const NAMED_FOR: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(super) struct Search {
     ask_at: Time,
+    next_seed: usize,
     /// Who last had a majority, and when.
     found: Option<(SocketAddr, Time)>,
     /// The strays that have asked this peer, and when.
@@ -96,8 +99,13 @@ impl Membership {
             let draw = cx.rng.below(1 << 31) as usize;
             let members = view.members().chain(view.members()).skip(draw % view.roster_len());
             let seeds = &self.presence.identity.seeds;
-            let seed = seeds.get(draw % seeds.len().max(1)).copied();
-            let known = seed.into_iter().chain(self.search.found.map(|it| it.0));
+            self.search.next_seed = (self.search.next_seed + SEEDS_ASKED) % seeds.len().max(1);
+            let seeds = seeds
+                .iter()
+                .chain(seeds)
+                .skip(self.search.next_seed)
+                .take(SEEDS_ASKED.min(seeds.len()));
+            let known = seeds.copied().chain(self.search.found.map(|it| it.0));
             for to in members.take(ASKED).map(|(_, member)| member.address).chain(known) {
                 Message::AskForMajority(is_elsewhere.then_some(id)).send(cx, to);
             }

@@ -53,6 +53,8 @@ pub(crate) struct Replaced {
     pub wall_ms: u64,
     /// Those of the addresses that it left which this peer greets.
     pub addresses: Vec<SocketAddr>,
+    /// The DNS names that were listed with those. They may follow their machines to other addresses.
+    pub names: Vec<SmolStr>,
     /// Whether the replaced fabric has been found to go on.
     pub goes_on: bool,
 }

@@ -49,6 +49,30 @@ fn images_that_resolve_their_own_names_to_themselves_have_no_vote() {
 }
 
 #[test]
+fn nor_has_an_image_of_a_large_host_whose_peers_share_its_resolver() {
+    const EACH: usize = 9;
+    let (mut world, _) = World::planned(1, 3 * EACH, 3, Default::default());
+    for (at, host) in world.hosts.iter_mut().enumerate() {
+        host.identity.name = format!("h{}-{}", at / EACH, at % EACH).into();
+    }
+    world.found_as_named();
+    (0..3 * EACH).for_each(|at| world.start(at));
+    world.converge(ms(10_000));
+    world.name_all();
+    world.run(ms(3000));
+    let images = Vec::from_iter((EACH..2 * EACH).map(|from| image(&mut world, from)));
+    images.iter().for_each(|&at| world.hosts[at].resolver = Some(1));
+    world.net.partition(&Vec::from_iter(0..2 * EACH));
+    world.run(ms(8000));
+    images.iter().for_each(|&at| world.start(at));
+    world.run(ms(30_000));
+    assert!(images.iter().all(|&at| world.hosts[at].trust_level.is_none()));
+    assert!(
+        images.iter().all(|&at| world.hosts[at].machine.as_ref().unwrap().listed_at().is_some())
+    );
+}
+
+#[test]
 fn nor_have_the_machines_that_such_names_have_left() {
     for (seed, peers) in (0..5).flat_map(|seed| [2, 3, 5].map(|peers| (seed, peers))) {
         let (mut world, old) = (named(seed, peers), Vec::from_iter(0..peers));

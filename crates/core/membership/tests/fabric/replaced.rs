@@ -2,6 +2,7 @@
 
 use crate::moves::{copy, give_take_over, make_images, start_copies, take_over};
 use crate::world::World;
+use selvedge_store::testing::Disk;
 use selvedge_testkit::{address, ms};
 
 #[test]
@@ -34,6 +35,86 @@ fn forgotten_machines_that_reboot_stop_even_if_they_have_had_a_majority() {
         }
         assert!(new.iter().all(|&at| world.serves(at)), "seed {seed}, {peers} peers");
     }
+}
+
+#[test]
+fn so_do_those_whose_names_have_followed_them_to_other_addresses() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, 3, 3);
+        world.name_all();
+        let new = make_images(&mut world, 3);
+        start_copies(&mut world, &new);
+        world.run(ms(5000));
+        take_over(&mut world, new[0]);
+        let old = copy(&mut world, 0..3);
+        for (from, &to) in old.iter().enumerate() {
+            world.hosts[to].identity.foothold.anchor =
+                world.hosts[from].identity.foothold.anchor.take();
+            world.hosts[to].identity.seeds = old.iter().copied().map(address).collect();
+        }
+        old.iter().for_each(|&at| world.start(at));
+        world.run(ms(5000));
+        assert!(old.iter().all(|&at| !world.serves(at)), "seed {seed}");
+        assert!(new.iter().all(|&at| world.serves(at)), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old machines serve")]
+fn known_issue_a_take_over_is_forgotten_once_each_of_its_folders_is_replaced() {
+    let mut world = World::running(1, 3, 3);
+    let new = make_images(&mut world, 3);
+    start_copies(&mut world, &new);
+    world.run(ms(5000));
+    take_over(&mut world, new[0]);
+    for &at in &new {
+        world.kill(at);
+        world.hosts[at].bench.disk = Disk::new(0);
+        world.start(at);
+        world.converge(ms(30_000));
+        world.run(ms(3000));
+    }
+    (0..3).for_each(|at| world.start(at));
+    world.run(ms(30_000));
+    assert!((0..3).all(|at| !world.serves(at)), "the old machines serve");
+}
+
+#[test]
+#[should_panic(expected = "an old machine has served")]
+fn known_issue_old_machines_within_reach_serve_until_the_next_greeting() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, 3, 3);
+        let new = make_images(&mut world, 3);
+        start_copies(&mut world, &new);
+        world.run(ms(5000));
+        take_over(&mut world, new[0]);
+        world.run(ms(3000 + seed * 125));
+        (0..3).for_each(|at| world.start(at));
+        for _ in 0..200 {
+            world.run(ms(10));
+            assert!(!world.serves(0), "an old machine has served");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the real fabric has stopped")]
+fn known_issue_a_rehearsal_stops_a_fabric_of_two_of_which_one_has_rebooted_before_they_meet() {
+    let mut world = World::running(1, 2, 3);
+    let copies = copy(&mut world, 0..2);
+    world.net.partition(&copies);
+    start_copies(&mut world, &copies);
+    world.run(ms(5000));
+    give_take_over(&mut world, copies[0]);
+    world.run(ms(10_000));
+    world.cut_power(1);
+    world.run(ms(6000));
+    world.start(1);
+    world.run(ms(5000));
+    assert!(world.serves(0) && world.serves(1));
+    world.net.heal();
+    world.run(ms(25_000));
+    assert!(world.serves(0), "the real fabric has stopped");
 }
 
 #[test]

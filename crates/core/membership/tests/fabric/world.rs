@@ -29,6 +29,8 @@ pub struct Host {
     pub disk_delay: Duration,
     /// Whether only its own resolver leads its name to it.
     pub is_self_named: bool,
+    /// Hosts that have the same number here are one machine, and so find each other's own names.
+    pub resolver: Option<u8>,
     site: usize,
     is_disk_busy: bool,
 }
@@ -59,12 +61,27 @@ impl World {
 
     pub fn founded_with(seed: u64, peers: usize, sites: usize, grace: Grace) -> World {
         let (mut world, view) = World::planned(seed, peers, sites, grace);
-        for host in &mut world.hosts {
-            for (name, parts) in founding_files(&view, Default::default(), &host.identity.name) {
+        world.write_first_view(&view);
+        world
+    }
+
+    /// Gives the planned founders their folders, under the names that they have now.
+    pub fn found_as_named(&mut self) {
+        self.write_first_view(&self.first_view(Grace::default()));
+    }
+
+    fn write_first_view(&mut self, view: &View) {
+        for host in &mut self.hosts {
+            for (name, parts) in founding_files(view, Default::default(), &host.identity.name) {
                 host.bench.disk.insert(&name, &parts);
             }
         }
-        world
+    }
+
+    fn first_view(&self, grace: Grace) -> View {
+        let members = self.hosts.iter().map(|host| host.identity.applicant()).collect();
+        View::found(Founding { fabric: FABRIC, slots: 16, members, declared: vec![], grace })
+            .unwrap()
     }
 
     /// Founders with empty disks, and a first view that names no disks.
@@ -85,9 +102,8 @@ impl World {
             world.add_host();
         }
         world.hosts[0].identity.sole.may_act_alone = peers == 1;
-        let members = world.hosts.iter().map(|host| host.identity.applicant()).collect();
-        let founding = Founding { fabric: FABRIC, slots: 16, members, declared: vec![], grace };
-        (world, View::found(founding).unwrap())
+        let view = world.first_view(grace);
+        (world, view)
     }
 
     /// A fabric whose founders are all up.
@@ -126,6 +142,7 @@ impl World {
             fatal: None,
             disk_delay: ms(1),
             is_self_named: false,
+            resolver: None,
             site,
             is_disk_busy: false,
         });
@@ -343,11 +360,14 @@ impl World {
     /// A name leads to the host that has it as its anchor, and of several to one that runs.
     fn look_up(&mut self, at: usize) {
         for name in std::mem::take(&mut self.hosts[at].bench.out.look_ups) {
+            let own = self.hosts[at].resolver;
+            let is_near =
+                |other: usize| other == at || own.is_some() && self.hosts[other].resolver == own;
             let named = self.hosts.iter().enumerate().filter(|&(other, host)| {
                 host.identity.foothold.anchor.as_ref() == Some(&name)
-                    && (other == at || !host.is_self_named)
+                    && (is_near(other) || !host.is_self_named)
             });
-            let best = named.max_by_key(|&(other, host)| (other == at, host.machine.is_some()));
+            let best = named.max_by_key(|&(other, host)| (is_near(other), host.machine.is_some()));
             let found = Vec::from_iter(best.map(|(other, _)| address(other)));
             if self.hosts[at].machine.is_some() {
                 self.with(at, |machine, cx| machine.on_looked_up(cx, name, found));

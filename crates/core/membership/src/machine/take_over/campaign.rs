@@ -12,7 +12,7 @@ use selvedge_types::{Cx, Duration, History, PeerId, SmolStr, Source, Time};
 use selvedge_view::{Kinship, View};
 
 const ROUND: Duration = Duration::from_millis(250);
-/// Members that have not answered are waited for so long. Each stray asks a seed every second.
+/// Members that have not answered are waited for so long. Each stray asks some seeds every second.
 const SEARCH: Duration = Duration::from_secs(4);
 /// How long an answer counts.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
@@ -122,6 +122,20 @@ impl Campaign {
             }
         });
         begun.max().map_or(self.order.id, |(_, order)| order)
+    }
+
+    /// Has each contact that has not answered asked by one of those who have named it.
+    fn fetch_silent(&self, cx: &mut Cx) {
+        let mut answers = Vec::from_iter(&self.answers);
+        cx.rng.shuffle(&mut answers);
+        let mut fetched = BTreeSet::new();
+        for (&by, answer) in answers {
+            for &contact in &answer.standing.contacts {
+                if !self.answers.contains_key(&contact) && fetched.insert(contact) {
+                    Message::TakeOver(TakeOverMessage::Fetch(contact)).send(cx, by);
+                }
+            }
+        }
     }
 
     /// Enlists those who are not yet, once they are enough, and then makes them the party.
@@ -247,6 +261,7 @@ impl Membership {
                 Ok(()) => {
                     let ask = Message::TakeOver(TakeOverMessage::Ask);
                     campaign.asked.iter().for_each(|&address| ask.send(cx, address));
+                    campaign.fetch_silent(cx);
                 }
             }
         }

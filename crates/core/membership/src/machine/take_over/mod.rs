@@ -121,6 +121,16 @@ impl Membership {
             TakeOverMessage::Runs { by, goes_on } => {
                 return self.on_replaced_runs(cx, (from, sender), by, goes_on);
             }
+            TakeOverMessage::Fetch(contact) => {
+                if self.take_overs.contacts.contains_key(&contact) {
+                    Message::TakeOver(TakeOverMessage::Report(from)).send(cx, contact);
+                }
+                return;
+            }
+            TakeOverMessage::Report(to) => {
+                self.take_overs.askers.insert(to);
+                return;
+            }
             TakeOverMessage::Enlist { was, order, until }
                 if is_in_time(until) && was == self.history() =>
             {

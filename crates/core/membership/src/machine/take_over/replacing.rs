@@ -1,17 +1,18 @@
 //! A take-over ends the history that it has replaced, wherever it can reach that.
 //!
-//! Its peers go on greeting the addresses that it has left, since forgotten machines may reboot there. But
-//! it may have been a rehearsal on copies. So a majority stops only if it has started cold after the
-//! take-over, and one that is found to go on is left alone for good.
+//! Its peers go on greeting the addresses and names that it has left, since forgotten machines may reboot
+//! there. But it may have been a rehearsal on copies. So a majority stops only if it has started cold
+//! after the take-over, and one that is found to go on is left alone for good.
 
 use crate::Sighting;
 use crate::machine::Membership;
 use crate::machine::strangers::{Difference, PATIENCE};
 use crate::view_log::Replaced;
 use crate::wire::{MembershipMessage as Message, TakeOverMessage};
-use alloc::{collections::BTreeSet, format, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, vec::Vec};
 use selvedge_types::net::{Endpoint, Sender, SocketAddr};
-use selvedge_types::{Cx, Duration, History, Time};
+use selvedge_types::{Cx, Duration, History, SmolStr, Time};
 use selvedge_view::View;
 
 const GREET_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +28,8 @@ const OUTLASTS: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct Replacing {
     greet_at: Time,
+    /// Where the names that it greets were last found to lead.
+    leads: BTreeMap<SmolStr, Vec<SocketAddr>>,
     admitted_at: Option<Time>,
     /// Whether it had a majority when it was last greeted, since when that has been so, and when that was.
     greeted: Option<(bool, Time, Time)>,
@@ -48,16 +51,19 @@ impl Membership {
     /// Records this peer's share of the addresses in `view` at which none of the `party` is.
     pub(super) fn note_replaced(&mut self, cx: &Cx, view: &View, party: &[Sighting]) {
         let (by, taken) = (self.history(), BTreeSet::from_iter(party.iter().map(|it| it.address)));
-        let left = view.members().map(|(_, it)| it.address).filter(|it| !taken.contains(it));
+        let left = view.members().map(|it| it.1).filter(|it| !taken.contains(&it.address));
         let left = Vec::from_iter(left);
         let rank = party.iter().position(|it| Some(it.peer) == self.presence.id);
         let Some(rank) = rank.filter(|_| by.is_pending() && !left.is_empty()) else { return };
         let share = left.iter().cycle().skip(rank * left.len() / party.len());
-        let addresses = share.take(EACH.min(left.len())).copied().collect();
+        let share = share.take(EACH.min(left.len()));
+        let addresses = share.clone().map(|it| it.address).collect();
+        let anchors = share.filter_map(|it| it.anchor.clone());
+        let names = anchors.filter(|it| it.parse::<SocketAddr>().is_err()).collect();
         self.view_log.change_replaced(|all| {
             all.retain(|it| it.by.taken_over(0) != by.taken_over(0));
             all.drain(..all.len().saturating_sub(KEPT - 1));
-            all.push(Replaced { by, wall_ms: cx.wall_ms, addresses, goes_on: false });
+            all.push(Replaced { by, wall_ms: cx.wall_ms, addresses, names, goes_on: false });
         });
     }
 
@@ -77,13 +83,22 @@ impl Membership {
                 let greeting =
                     TakeOverMessage::Replaced { by: it.by, age: (!it.goes_on).then_some(age) };
                 let greeting = Message::TakeOver(greeting);
-                it.addresses
-                    .iter()
-                    .filter(|it| !is_taken(**it))
-                    .for_each(|&to| greeting.send(cx, to));
+                let mut all = BTreeSet::from_iter(it.addresses.iter().copied());
+                for name in &it.names {
+                    all.extend(replacing.leads.entry(name.clone()).or_default().iter());
+                    self.own_name.look_up(cx, name, None);
+                }
+                all.into_iter().filter(|&it| !is_taken(it)).for_each(|to| greeting.send(cx, to));
             }
         }
         replacing.greet_at
+    }
+
+    /// Takes the resolver's answer for any name.
+    pub(in crate::machine) fn on_left_name_leads(&mut self, name: &SmolStr, found: &[SocketAddr]) {
+        if let Some(leads) = self.take_overs.replacing.leads.get_mut(name) {
+            *leads = found.iter().copied().take(EACH).collect();
+        }
     }
 
     /// Takes such a greeting. The take-over is `age` old, unless it is known to have been a rehearsal.
