@@ -84,7 +84,7 @@ def test_commits_at_once_all_stand_or_are_told_of_a_conflict(fabric: Fabric) -> 
         clients[0].datasets.commit("counts", delete=["count"], base=1)
 
 
-def test_no_slip_destroys_a_dataset_or_publishes_the_fabric(fabric: Fabric) -> None:
+def test_no_slip_destroys_a_dataset_or_publishes_the_fabric(fabric: Fabric, tmp_path: Path) -> None:
     client = Client.local(fabric.folder)
     client.datasets.publish("obs", {"a": b"data"})
     with pytest.raises(RequestError, match="allow_shrink"):
@@ -94,6 +94,11 @@ def test_no_slip_destroys_a_dataset_or_publishes_the_fabric(fabric: Fabric) -> N
     for folder in [fabric.folder, next(fabric.folder.rglob("OWNER")).parent]:
         with pytest.raises(OSError, match="only your data"):
             client.datasets.publish("all", folder)
+    for own, name in [("fabric.json", "fabric.json"), ("admin.toml", "any name")]:
+        (tree := tmp_path / f"with {name}").mkdir()
+        (tree / name).write_bytes(next(fabric.folder.rglob(own)).read_bytes())
+        with pytest.raises(OSError, match="only your data"):
+            client.datasets.publish("all", tree)
     assert contents(client, "obs@1") == {"a": b"data"}
     assert client.datasets.publish("obs", {"b": b""}, keep=1, allow_shrink=True) == 2
     client.drop_pin(pin, for_good=True)

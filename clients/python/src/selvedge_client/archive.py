@@ -10,7 +10,7 @@ from functools import cache
 
 from blake3 import blake3
 
-from .looks import MAX_DEPTH, Look, entered, names, stamp
+from .looks import MAX_DEPTH, SECRETS, Look, entered, names, stamp
 from .transport import BLOCK_BYTES
 
 Tree = str | os.PathLike[str] | Mapping[str, bytes]
@@ -90,10 +90,7 @@ class Archive:
             first, last, failure = Look(), Look(), None
             yield from first.take(root)
             if first.own:
-                raise OSError(
-                    f"won't publish {_shown(os.path.join(given, first.own))}: it is a peer's own"
-                    " or has a fabric's credentials; publish a folder that has only your data"
-                )
+                raise _objection(os.path.join(given, first.own))
             yield from first.let_the_clock_tick()
             try:
                 yield from self._folder(root, b"")
@@ -169,6 +166,13 @@ def _shown(path: bytes) -> str:
     return repr(os.fsdecode(path))
 
 
+def _objection(path: bytes) -> OSError:
+    return OSError(
+        f"won't publish {_shown(path)}: it is a peer's own or has a fabric's credentials;"
+        " publish a folder that has only your data"
+    )
+
+
 def _check_in_place(root: int, absolute: bytes, given: bytes) -> None:
     """Whoever has removed or replaced the root may have emptied it, and `.` still leads to it."""
     own = os.fstat(root)
@@ -199,6 +203,8 @@ def _read(file: io.FileIO, path: bytes, found: os.stat_result, padding: bytes) -
     """Reads it twice, since writes through a memory map move no time."""
     left, first, second = found.st_size, blake3(), blake3()
     while left and (block := file.read(min(left, BLOCK_BYTES))):
+        if left == found.st_size and block.startswith(SECRETS):
+            raise _objection(path)
         left -= len(block)
         first.update(block)
         yield block

@@ -22,6 +22,8 @@ SECRETS = tuple(
     b'format = 1\nkind = "a %b"' % it
     for it in (b"fabric's authority", b"peer's credentials", b"client's credentials")
 )
+# The same for the list that `up` writes, which has the admin's token.
+LIST = b'{\n  "authority": '
 
 
 class Look:
@@ -70,11 +72,12 @@ class Look:
 
 
 def _is_own(folder: int, name: bytes) -> bool:
-    if name != b"OWNER" and not name.endswith(b".toml"):
+    named = {b"OWNER": LABEL, b"fabric.json": LIST}
+    if name not in named and not name.endswith(b".toml"):
         return False
     file = os.open(name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=folder)
     try:
-        return os.read(file, 64).startswith(LABEL if name == b"OWNER" else SECRETS)
+        return os.read(file, 64).startswith(named.get(name, SECRETS))
     finally:
         os.close(file)
 

@@ -80,6 +80,7 @@ impl Sink for Passer<'_> {
 
 impl Reader for Passer<'_> {
     const READS_TWICE: bool = true;
+    const PUBLISHES: bool = true;
 }
 
 impl Source for Puts {

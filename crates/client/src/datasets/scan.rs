@@ -1,6 +1,7 @@
 //! Reads a folder on disk into a tree's chunks.
 
 use super::folder::{Folder, modified, name_in, stamp};
+use super::own_files;
 use rustix::fs::{FileType, Stat, fstat};
 use selvedge_dataset::{
     Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind, Node, Result, Sink, join,
@@ -23,11 +24,19 @@ pub fn fault(root: &Path, path: &[u8], why: impl Display) -> Error {
     Error::Invalid(format!("can't read {}: {why}", path.display()))
 }
 
+/// Why `path` under `root` is refused.
+pub fn objection(root: &Path, path: &[u8], why: impl Display) -> Error {
+    let path = root.join(OsStr::from_bytes(path));
+    Error::Invalid(format!("won't publish {}: {why}", path.display()))
+}
+
 /// A sink that also follows the reading.
 pub trait Reader: Sink {
     /// Whether each file is read again and compared. Writes through a memory map move no time, so
     /// nothing else shows that the bytes are all from one moment.
     const READS_TWICE: bool = false;
+    /// Whether a file with a fabric's credentials is refused.
+    const PUBLISHES: bool = false;
 
     /// What `path` is known to have, which is then not read.
     fn recall(&mut self, _path: &[u8], _stat: &Stat) -> Option<Kind> {
@@ -130,7 +139,13 @@ impl<'a, R: Reader> Scan<'a, R> {
             };
         }
         let mut builder = FileBuilder::new(Cuts::STANDARD, path);
+        let (root, mut is_checked) = (self.root, !R::PUBLISHES);
         self.read_through(&mut file, path, stat, |bytes, reader| {
+            if !std::mem::replace(&mut is_checked, true)
+                && let Some(why) = own_files::secret_in(bytes)
+            {
+                return Err(objection(root, path, why));
+            }
             builder.write(bytes, reader)?;
             reader.advance(bytes.len() as u64)
         })?;

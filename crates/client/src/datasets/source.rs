@@ -2,15 +2,13 @@
 
 use super::folder::Folder;
 use super::looks::{Look, Mark};
-use super::scan::{CHANGED, Reader, Scan, fault};
+use super::scan::{CHANGED, Reader, Scan, fault, objection};
 use crate::Client;
 use futures_util::{Stream, stream};
 use rustix::fs::{Stat, stat};
 use rustix::io::Errno;
 use selvedge_dataset::{Built, Chunk, Error, Options, Result, SecondLook, Sink, Source, Version};
 use selvedge_dataset::{Entry, Kind, Node};
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::mpsc;
@@ -70,8 +68,7 @@ impl OnDisk {
         let mut last = look()?;
         for _ in 0..READINGS {
             if let Some((path, why)) = &last.objection {
-                let path = self.path.join(OsStr::from_bytes(path));
-                return Err(Error::Invalid(format!("won't publish {}: {why}", path.display())));
+                return Err(objection(&self.path, path, why));
             }
             last.let_the_clock_tick();
             let mut pass = Pass { listener, progress: &self.progress, done: 0, look: &mut last };
@@ -129,6 +126,7 @@ impl Sink for Pass<'_> {
 
 impl Reader for Pass<'_> {
     const READS_TWICE: bool = true;
+    const PUBLISHES: bool = true;
 
     fn recall(&mut self, path: &[u8], stat: &Stat) -> Option<Kind> {
         self.look.recall(path, stat)

@@ -240,6 +240,7 @@ impl<S: Store> Datasets<S> {
         for left in (0..SECOND_LOOKS).rev() {
             let is_overtaken = sent.as_ref().is_err_and(Error::is_overtaken);
             let Some(look) = look.as_ref().filter(|_| is_overtaken) else { break };
+            commit.looked_at = Some(self.0.call(Catalog::of(name).revision(name.into())).await?);
             let seen = self.latest(name).await?.map_or(0, |it| it.number);
             if !self.renewing(&commit.draft, look().map(Ok)).await? {
                 break;

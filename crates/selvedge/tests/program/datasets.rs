@@ -130,6 +130,10 @@ fn no_slip_of_an_operator_destroys_a_dataset_or_publishes_the_fabric() {
     assert_refused(&mut fabric.command(&["dataset", "commit", "obs", "--put=a=1=no/a=bare"]), "./");
     fabric.json(&["token", "create", "t", "--read=obs", "--out=tree/deep/t.toml"]);
     assert_refused(&mut publish("tree"), "t.toml: it has a fabric's credentials");
+    fs::rename(fabric.path("tree/deep/t.toml"), fabric.path("tree/deep/t")).unwrap();
+    assert_refused(&mut publish("tree"), "deep/t: it has a fabric's credentials");
+    let mut put = fabric.command(&["dataset", "commit", "obs", "--put=a=tree/deep/t"]);
+    assert_refused(&mut put, "it has a fabric's credentials");
     fabric.json(&["dataset", "fetch", "obs@1", "copy"]);
     fabric.json(&["pin", "drop", &id, "--for-good"]);
 }

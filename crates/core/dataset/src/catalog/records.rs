@@ -225,7 +225,10 @@ pub struct Commit {
     /// The latest version before its tree was read from a disk, or 0. It retires no later one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seen: Option<u64>,
-    /// Whether any later one has it refused, since its sender can look at the tree again.
+    /// The dataset's revision before that tree was last looked at, if that was not for its reading.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub looked_at: Option<u64>,
+    /// Whether any later version has it refused, since its sender can look at the tree again.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub looks_again: bool,
 }
@@ -275,6 +278,7 @@ impl Commit {
             spares_others: false,
             allows_shrink: false,
             seen: None,
+            looked_at: None,
             looks_again: false,
         }
     }
@@ -351,6 +355,19 @@ pub(super) struct Record {
     /// Each version from this number on is an edit of the one before it, with its change under this pin.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edits: Option<(u64, PinId)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restated: Option<Restated>,
+}
+
+/// The last commit that has made no version, since the latest had its tree.
+#[stored(closed, crate = selvedge_role)]
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Restated {
+    /// That version.
+    pub number: u64,
+    /// The last draft that had begun, and the revision that it left.
+    pub drafts: u64,
+    pub revision: u64,
 }
 
 impl Record {
@@ -406,4 +423,14 @@ pub(super) struct Held {
     /// What [stands for](Edited::digest) the edit that has made it. Earlier releases recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<Hash>,
+    /// Whether a whole tree has been retired from between it and the kept version before it.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_adrift: bool,
+}
+
+impl Held {
+    /// Whether edits alone have made it from the kept version before it.
+    pub fn is_edit(&self) -> bool {
+        self.digest.is_some() && !self.is_adrift
+    }
 }

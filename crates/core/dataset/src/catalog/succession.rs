@@ -1,9 +1,9 @@
 //! Which versions a commit's `keep` retires, and whether it has earned that.
 //!
 //! **A `keep` retires a version only if a later one is not much smaller, or was allowed to be, and
-//! only if the commit's tree was read after that version came.**
+//! only if the commit's tree was read after that version came, or was last published again.**
 
-use super::records::{DATASETS, Record, VERSIONS};
+use super::records::{DATASETS, Record, Restated, VERSIONS};
 use super::{Commit, tags, versions};
 use crate::Totals;
 use crate::error::{CONFLICT, OVERTAKEN};
@@ -63,6 +63,11 @@ pub(super) fn check(cx: &Context, commit: &Commit, is_new: bool) -> Result {
     let replaced = if commit.looks_again { Some(latest.number) } else { retired.last().copied() };
     if let Some((seen, number)) = commit.seen.zip(replaced).filter(|_| is_new) {
         ensure!(number <= seen, "{CONFLICT}{name}@{number} {OVERTAKEN}");
+        let is_later = |it: &Restated| {
+            commit.looked_at.map_or(commit.draft.id <= it.drafts, |at| at < it.revision)
+        };
+        let is_overtaken = record.restated.is_some_and(|it| it.number <= number && is_later(&it));
+        ensure!(!is_overtaken, "{CONFLICT}another publication of {name}@{number} {OVERTAKEN}");
     }
     let (old, new) = (latest.root.totals, commit.root.totals);
     match commit.max_shrink_percent {
@@ -91,7 +96,7 @@ fn check_successor(
         return Ok(());
     };
     let old = old.1.version.root.totals;
-    let later = kept.map(|it| it.map(|(_, it)| (it.version.root.totals, it.digest.is_some())));
+    let later = kept.map(|it| it.map(|(_, it)| (it.version.root.totals, it.is_edit())));
     let own = is_new.then_some(Ok((commit.root.totals, commit.edited.is_some())));
     for (place, successor) in later.chain(own).enumerate() {
         let (new, is_edit) = successor?;

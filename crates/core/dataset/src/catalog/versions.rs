@@ -1,6 +1,6 @@
 //! Adds and removes versions, and guesses the space that they use.
 
-use super::records::{BY_PIN, DATASETS, Held, Record, VERSIONS};
+use super::records::{BY_PIN, DATASETS, Held, Record, Restated, VERSIONS};
 use super::succession::{MOST_RETIRED, surplus};
 use super::{Catalog, Commit, Draft, Version, shares, tags};
 use crate::dates::Times;
@@ -132,6 +132,7 @@ impl Catalog {
             draft: *id,
             drafts: self.drafts,
             digest: commit.edited.map(|it| it.digest),
+            is_adrift: false,
             rest: Rest::NONE,
         };
         VERSIONS.insert(cx, &key, &held);
@@ -155,6 +156,8 @@ impl Catalog {
         let mut record = DATASETS.get(cx, &commit.draft.name)?.unwrap_or_default();
         record.take_terms(cx, commit, false)?;
         record.spent = record.spent.max(commit.draft.id);
+        let (number, drafts, revision) = (latest.number, self.drafts, record.revision);
+        record.restated = Some(Restated { number, drafts, revision });
         if commit.root != latest.root {
             // The pages with the new times.
             self.note_dead(cx, commit.added.min(MOST_BYTES));
@@ -201,6 +204,7 @@ impl Catalog {
             dead = (version.added - inherited).max(own.min(version.added));
             shares::pass_on(cx, name, shares, inherited, &next)?;
             next.version.added += inherited;
+            next.is_adrift |= !held.is_edit();
             if first_after(cx, name, number)?.is_some() {
                 record.spilt = record.spilt.saturating_add(version.added - inherited);
             }

@@ -62,6 +62,28 @@ fn an_edit_that_names_what_it_deletes_needs_no_consent() {
     assert_eq!(publish(&fabric, tree(1, 101), 2), Ok(3));
 }
 
+#[test]
+fn an_edit_speaks_only_for_what_edits_have_taken() {
+    for has_stray in [true, false] {
+        let fabric = Memory::default();
+        let edit = |bytes, delete, keep| {
+            let edit = Edit { delete, ..Edit::default() };
+            now(fabric.datasets().edit("obs", tree(1, bytes), edit, keeping(keep)))
+        };
+        publish(&fabric, tree(20, 100), 9).unwrap();
+        match has_stray {
+            true => _ = publish(&fabric, tree(1, 1), 9).unwrap(),
+            false => _ = edit(1, (1..20).map(|it| format!("{it}").into()).collect(), 9).unwrap(),
+        }
+        for number in [2, 3] {
+            edit(number, Vec::new(), 9).unwrap();
+            now(fabric.datasets().retire("obs", number as u64)).unwrap();
+        }
+        assert_eq!(edit(4, Vec::new(), 1).is_err(), has_stray);
+        assert_eq!(fabric.read("obs@1").is_ok(), has_stray);
+    }
+}
+
 /// A tree from a disk, with what a second look would say.
 struct Read(Files, Option<bool>);
 
@@ -91,5 +113,23 @@ fn a_run_that_another_has_overtaken_looks_again_or_fails() {
             Ok(number) => assert!(stands && number == 2, "{look:?} {keep}"),
             Err(error) => assert!(!stands && error.is_conflict(), "{look:?} {keep}: {error}"),
         }
+    }
+}
+
+#[test]
+fn a_run_that_changes_nothing_overtakes_too() {
+    for (look, keep, stands) in
+        [(Some(true), 1, true), (Some(false), 9, false), (None, 1, false), (None, 2, true)]
+    {
+        let fabric = Memory::default();
+        publish(&fabric, tree(3, 20), 1).unwrap();
+        let other = fabric.clone();
+        let overtake = move || assert_eq!(publish(&other, tree(3, 20), 1), Ok(1));
+        fabric.world().before_commit = Some(Box::new(overtake));
+        match publish(&fabric, Read(tree(3, 21), look), keep) {
+            Ok(number) => assert!(stands && number == 2, "{look:?} {keep}"),
+            Err(error) => assert!(!stands && error.is_conflict(), "{look:?} {keep}: {error}"),
+        }
+        publish(&fabric, Read(tree(3, 22), None), 1).unwrap();
     }
 }
