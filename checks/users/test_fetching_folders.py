@@ -418,3 +418,15 @@ def test_an_edit_that_takes_another_files_note_along_is_kept(
     found = mirror.files()
     assert [it for path, it in found.items() if path.startswith(SHELF)] == [b"monday"]
     assert found.items() >= files.items()
+
+
+def test_a_note_of_an_earlier_release_hides_no_edit(mirror: Mirror) -> None:
+    mirror.update({"today": b"monday", "base": b"default", "same": b"1"})
+    for file in mirror.copy.iterdir():
+        os.setxattr(file, "user.selvedge.fetched", os.getxattr(file, "user.selvedge.fetched")[:64])
+    run("cp", "-a", str(mirror.copy / "today"), str(mirror.copy / "base"))
+    mirror.update(files := {"today": b"monday", "base": b"default", "same": b"1", "new": b"2"})
+    assert mirror.files() == files | {f"{SHELF}/base": b"monday"}
+    # The files that stayed have new notes.
+    mirror.update(files := files | {"today": b"tuesday", "same": b"2"})
+    assert mirror.files() == files | {f"{SHELF}/base": b"monday"}

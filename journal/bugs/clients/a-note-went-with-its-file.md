@@ -11,7 +11,7 @@ An independent test of the clients and connectors found these.
 | Python could not fetch paths of over 4,096 bytes | It gave the system whole paths | It opens a folder on the way |
 
 **A wrong guess.** A note of another path seemed proof of an edit. But a fetch of one folder into its place in a larger copy makes such notes too. So that file counts as unknown: it is replaced if a kept version has it, and otherwise moved to `.selvedge-replaced`.
-Notes of earlier releases have no mark, and are believed as before until their files are replaced.
+Notes of earlier releases have no mark. They were believed at first, which [kept the fault](../../reviews/access-and-clients-were-tried.md) in every older copy, and now count as unknown too. A fetch renews those of the files that stay.
 
 **Still open.** `s3cmd sync` keeps a changed file of the same size, since it compares only sizes when a tag is no MD5. Amazon's tags are that only for uploads in parts.
 A true MD5 would have to be stored with each file, and a false one makes other tools report damage.

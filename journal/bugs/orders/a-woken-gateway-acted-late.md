@@ -8,6 +8,8 @@ An independent check of the promises found it, with one machine of five suspende
 
 **The mend.** A stamped request keeps that id. After a dataset's basis has come, and before a takedown's order, the gateway has the view confirmed, and refuses if the id has changed. From the basis on, the catalog's clock counts.
 
+An independent test of that mend found that a stamped call, or a declaration of roles, still acted late if its body came after the machine had woken. A declaration is now confirmed too. A call only has the id compared, which costs no round trip, since the core allows for what it hears of later.
+
 **Not chosen.** Counting the sleep by the wall clock mends only a suspend. Confirming beside the basis would cost no time, but misses a freeze before the basis is asked for again.
 
 **The cost.** Each stamped change of a dataset waits for one confirmation of the view.

@@ -100,13 +100,13 @@ impl Notes {
     pub fn origin(&self, file: &File, path: &[u8], content: Hash) -> Option<Origin> {
         let note = attribute(file, ATTRIBUTE).unwrap_or_default();
         let place = note.strip_prefix(&content.to_string());
-        let is_fetched = place.is_some_and(|it| it.is_empty() || it == mark(path))
+        let is_fetched = place.is_some_and(|it| it == mark(path))
             || self.with_list(|list| {
                 let line = line(path, content);
                 list.lines.extend(list.unmatched.take(&line));
                 list.lines.contains(&line)
             });
-        // Another path's may also be from a fetch into a folder above or below.
+        // The others may be from an earlier release, or a fetch into a folder above or below.
         if is_fetched { Some(Origin::Fetch) } else { place.map(|_| Origin::Unknown) }
     }
 

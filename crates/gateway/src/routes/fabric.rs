@@ -101,7 +101,8 @@ struct Declaration {
 pub async fn declare(gateway: &Gateway, given: Given, kind: &str, mut body: Upload) -> Answer {
     let body = body.read("a declaration", 1024).await?;
     let Declaration { count } = serde_json::from_slice(&body).map_err(Error::invalid)?;
-    give(gateway, given.stamped()?.order(Order::DeclareRoles { kind: kind.into(), count })).await
+    given.stamped()?.give(&gateway.peer, Order::DeclareRoles { kind: kind.into(), count }).await?;
+    Ok(ordered())
 }
 
 pub async fn order(gateway: &Gateway, given: Given, peer: &str, order: &str) -> Answer {
@@ -114,10 +115,10 @@ pub async fn order(gateway: &Gateway, given: Given, peer: &str, order: &str) -> 
             return Err(Error::not_found("the orders are drain, undrain, remove and declare-lost"));
         }
     };
-    give(gateway, given.stamped()?.order(order(peer.into()))).await
+    gateway.peer.execute(given.stamped()?.order(order(peer.into()))).await?;
+    Ok(ordered())
 }
 
-async fn give(gateway: &Gateway, order: Operation) -> Answer {
-    gateway.peer.execute(order).await?;
-    Ok(reply::json(&json!({ "ordered": true })))
+fn ordered() -> reply::Reply {
+    reply::json(&json!({ "ordered": true }))
 }

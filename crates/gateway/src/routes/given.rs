@@ -76,12 +76,17 @@ impl Given {
     /// Refuses a stamped change if the machine has stood still since. Only the others can tell it
     /// of a freeze, so it asks them.
     pub async fn confirm(self, peer: &PeerHandle) -> Result<(), Failure> {
-        let Some(then) = self.clock else { return Ok(()) };
-        peer.execute(Operation::ConfirmView).await?;
-        match peer.visit(|host| host.peer().stamp(host.now().time).clock).await {
-            Some(now) if now == then => Ok(()),
-            _ => Err(too_old()),
+        if self.is_stamped() {
+            peer.execute(Operation::ConfirmView).await?;
+            self.check_clock(peer).await?;
         }
+        Ok(())
+    }
+
+    /// The same for a standstill that the peer has heard of already.
+    async fn check_clock(self, peer: &PeerHandle) -> Result<(), Failure> {
+        let now = peer.visit(|host| host.peer().stamp(host.now().time).clock).await;
+        if now == self.clock { Ok(()) } else { Err(too_old()) }
     }
 
     /// For a request whose body may rightly take long. With no stamp, its sender is taken to wait
@@ -136,9 +141,15 @@ impl Stamped {
         peer.execute(self.order(order)).await
     }
 
-    /// A call, with the time that it has left.
-    pub fn call(self, invocation: Invocation, key: Option<SmolStr>) -> Operation {
-        Operation::LateCall { invocation, key, waited: self.0.age() }
+    /// A call, with the time that it has left. The core allows for a standstill that it hears of later.
+    pub async fn call(
+        self,
+        peer: &PeerHandle,
+        invocation: Invocation,
+        key: Option<SmolStr>,
+    ) -> Result<Operation, Failure> {
+        self.0.check_clock(peer).await?;
+        Ok(Operation::LateCall { invocation, key, waited: self.0.age() })
     }
 }
 

@@ -80,7 +80,7 @@ pub async fn call(
         || [Catalog::KIND, Directory::KIND].contains(&invocation.role.kind())
     {
         // These kinds' methods publish, retire and revoke. What another kind's do, only its author knows.
-        given.stamped()?.call(invocation, key)
+        Box::pin(given.stamped()?.call(&gateway.peer, invocation, key)).await?
     } else {
         given.while_unbroken(body.connection()).check()?;
         Operation::Call { invocation, key }
