@@ -11,7 +11,7 @@ An independent test of `a03ba5aa`, `c20b7047` and `7b9f6025`, on real processes.
 | `lose_files` spared the mark | Narrower, and undone. No seed could lose the mark, beside a whole journal or under a running peer. And data without any views, which had to recover before, could no longer occur |
 
 The simulator used to let data without views join, which no real peer did. It must stay out, so the peer now says what to do, and the simulated operator does it: only if a fault took the mark, the mark is still missing, and `status` asks.
-The fabric must then recover as before. `a_fabric_recovers_from_a_folder_that_has_lost_its_views_and_its_mark` needs that in 10 of its 24 seeds. Other changes have moved seeds 402 and 3419 off that case, and 3518 still meets it.
+The fabric must then recover as before. `a_fabric_recovers_from_a_folder_that_has_lost_its_views_and_its_mark` needs that in 10 of its 24 seeds. Seeds 402, 3419 and 3518 pass in that way on the code where they failed. Other changes have since moved the first two off that case.
 
 ## What was tried
 
