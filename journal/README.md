@@ -144,6 +144,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Saying where a request waited](decisions/tools/slow-requests.md)
 - [Steady CI](decisions/tools/steady-ci.md)
 - [Terabytes without their bytes](decisions/tools/terabytes-without-their-bytes.md)
+- [Tests that judge the system, not the seed](decisions/tools/tests-that-judge-the-system.md)
 - [Work that was set aside](decisions/tools/work-that-was-set-aside.md)
 
 ### Views
@@ -210,6 +211,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A drain passed over a peer that was down](reviews/a-drain-passed-over-a-peer-that-was-down.md)
 - [A late report undid a newer one](reviews/a-late-report-undid-a-newer-one.md)
 - [A newcomer followed the manual](reviews/a-newcomer-followed-the-manual.md)
+- [The changes of access and of the clients were tried](reviews/access-and-clients-were-tried.md)
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
 - [The tests that changed from `954cd35a` to `472cc44b`](reviews/changed-tests-of-472cc44b.md)
 - [Changed tests, checkers and promises since `6f3395fd`](reviews/changed-tests-since-6f3395fd.md)
@@ -218,12 +220,15 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Checking dozes and rebuffs](reviews/checking-dozes-and-rebuffs.md)
 - [Trying to break "sites before shares"](reviews/checking-sites-and-hosts.md)
 - [Checking uplinks, quiet proofs and stand-ins](reviews/checking-uplinks-and-quiet-proofs.md)
+- [Claimed addresses, names and take-overs were tried on real processes](reviews/claims-names-and-take-overs-were-tried.md)
 - [What the fixes up to `936fb5a9` cost](reviews/cost-of-the-fixes-to-936fb5a9.md)
 - [What the fixes up to `aed7510a` cost](reviews/cost-of-the-fixes-to-aed7510a.md)
 - [Fetch and publish were tried](reviews/fetch-and-publish-were-tried.md)
+- [Folders and orders were tried](reviews/folders-and-orders-were-tried.md)
 - [The changes to the gateway and the catalog were tried](reviews/gateway-changes-were-tried.md)
 - [What was late in the check of cefdae6a](reviews/late-in-the-check-of-cefdae6a.md)
 - [Mutating the rules of views](reviews/mutating-the-rules-of-views.md)
+- [Odd origins were tried](reviews/odd-origins-were-tried.md)
 - [The main job on `f2522a34`](reviews/ordinary-internet-on-f2522a34.md)
 - [The outside check of `42cdcdf4`](reviews/outside-check-of-42cdcdf4.md)
 - [The outside check of `a63ae0bb`](reviews/outside-check-of-a63ae0bb.md)
@@ -242,6 +247,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Changed tests were reviewed](reviews/review-of-changed-tests.md)
 - [A review of the checkers and fault tests since 020da4d](reviews/review-of-the-checkers.md)
 - [The changes to roles were tried by someone who wrote none of them](reviews/role-changes-were-tried.md)
+- [Roles, tried with two builds](reviews/roles-tried-with-two-builds.md)
 - [Rules that no test guarded](reviews/rules-that-no-test-guarded.md)
 - [Bugs that the simulator found](reviews/simulator-bugs.md)
 - [Stored types, origins, reads and versions were checked](reviews/stored-types-and-reads-were-checked.md)
@@ -253,6 +259,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The tests that changed from `3d6cbb52` to `753044bd`](reviews/tests-that-changed-up-to-753044bd.md)
 - [The tests that changed from `f2522a34` to `8b840311`](reviews/tests-that-changed-up-to-8b840311.md)
 - [The tests that changed from `ec891fac` to `ca0804b5`](reviews/tests-that-changed-up-to-ca0804b5.md)
+- [The catalog's guards were tried](reviews/the-catalogs-guards-were-tried.md)
 - [Three failures of fresh seeds were traced](reviews/three-fresh-seeds-were-traced.md)
 - [Two excuses in the checks of chunks](reviews/two-excuses-in-the-checks-of-chunks.md)
 - [Two stalls, and the tests that changed since ef8cb30d](reviews/two-stalls-and-changed-tests.md)
@@ -261,6 +268,16 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Weakened tests, put back](reviews/weakened-tests-put-back.md)
 
 ## Bugs
+
+### Access
+
+- [A restore reopened what had been closed](bugs/access/a-restore-reopened-datasets.md)
+- [Dead credentials opened other doors, and failed ones closed public data](bugs/access/dead-credentials-opened-doors.md)
+- [Dot segments led past a proxy's rule](bugs/access/dots-passed-a-proxys-rule.md)
+- [Leads about access, and what became of each](bugs/access/leads-about-access.md)
+- [One address panicked a connection, and leaked its place](bugs/access/one-address-panicked-a-connection.md)
+- [A gateway charged a request once, at its start](bugs/access/requests-were-charged-once.md)
+- [Access to a dataset was judged by several weaker copies of one check](bugs/access/several-checks-of-access.md)
 
 ### Backups
 
@@ -336,6 +353,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [`--dir` lost to the environment, and a drop hit another fabric](bugs/clients/a-flag-lost-to-the-environment.md)
 - [The hold on a caller's chunks renewed itself](bugs/clients/a-hold-renewed-itself.md)
+- [A fetch's note went with its file, and five more faults of clients](bugs/clients/a-note-went-with-its-file.md)
 - [A publication held the stop of a whole fabric](bugs/clients/a-publication-held-a-stop.md)
 - [A refusal outlasted its flood](bugs/clients/a-refusal-outlasted-its-flood.md)
 - [A stop counted idle time against a new request](bugs/clients/a-stop-counted-idle-time.md)
@@ -350,6 +368,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A file's transfer was silent for 32 s](bugs/clients/file-silent-for-30-s.md)
 - [The Python client gave a final error for a call that then ran](bugs/clients/final-error-for-a-call-that-ran.md)
 - [The first peer of a single host had no seed](bugs/clients/first-peer-had-no-seed.md)
+- [fsspec read two versions, and other readers got answers of our own](bugs/clients/fsspec-read-two-versions.md)
 - [`get -o /dev/stdout >> log` replaced the log](bugs/clients/get-replaced-a-redirected-file.md)
 - [`host` gave all its peers one port for S3](bugs/clients/host-gave-all-peers-one-port-for-s3.md)
 - [Commands looked names up in an old view](bugs/clients/names-looked-up-in-an-old-view.md)
@@ -375,14 +394,20 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Datasets
 
 - [A cache sent a whole file for each range](bugs/datasets/a-cache-sent-all-for-each-range.md)
+- [A commit was told an outcome that it did not have](bugs/datasets/a-commit-had-two-outcomes.md)
 - [A fast clock kept a dataset's change young](bugs/datasets/a-fast-clock-kept-a-change-young.md)
 - [A fetch followed the link that the one before it had made](bugs/datasets/a-fetch-followed-its-own-link.md)
 - [A fetched name changed its kind](bugs/datasets/a-fetched-name-changed-its-kind.md)
 - [A late untag undid a later tag](bugs/datasets/a-late-untag-undid-a-later-tag.md)
 - [A leftover passed for an edit](bugs/datasets/a-leftover-passed-for-an-edit.md)
 - [A mirror that fetches on a miss got stuck](bugs/datasets/a-mirror-that-fetches-on-a-miss-got-stuck.md)
+- [A mirror's orders waited for its next commit](bugs/datasets/a-mirrors-orders-waited-for-a-commit.md)
+- [A mirror's run had no end, and forgot what it had learnt](bugs/datasets/a-mirrors-run-had-no-end.md)
 - [A miss was taken for an absence](bugs/datasets/a-miss-taken-for-an-absence.md)
 - [Python could not read large files with a named token](bugs/datasets/a-named-token-got-no-lists.md)
+- [A notice passed for a listing, and odd files for notices](bugs/datasets/a-notice-passed-for-a-listing.md)
+- [A pin had no payer, or the wrong one](bugs/datasets/a-pin-had-no-payer.md)
+- [A reader of an on-miss mirror took any delay for an outage](bugs/datasets/a-reader-took-any-delay-for-an-outage.md)
 - [A resumed download of `latest` joined two versions](bugs/datasets/a-resumed-latest-was-spliced.md)
 - [A retired version read as zeros](bugs/datasets/a-retired-version-read-as-zeros.md)
 - [A file that was being saved was left out](bugs/datasets/a-saved-file-was-left-out.md)
@@ -391,16 +416,20 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A number that a restore had skipped could be retired](bugs/datasets/a-skipped-number-was-retired.md)
 - [A suspended fetch failed](bugs/datasets/a-suspended-fetch-failed.md)
 - [A swapped folder was published empty](bugs/datasets/a-swapped-folder-was-published-empty.md)
+- [A tag passed for a number, and `latest` led to a retired version](bugs/datasets/a-tag-passed-for-a-number.md)
 - [A token holder renewed the strangers' copy in a cache](bugs/datasets/a-token-holder-renewed-a-strangers-copy.md)
 - [A version was no tree that had existed](bugs/datasets/a-version-was-no-tree-that-existed.md)
 - [A guess was shown as a version's added bytes](bugs/datasets/added-bytes-were-a-guess.md)
+- [A full fabric's advice destroyed datasets](bugs/datasets/advice-destroyed-datasets.md)
 - [All text was called UTF-8](bugs/datasets/all-text-was-called-utf-8.md)
 - [An empty or unchanged tree retired a dataset's history](bugs/datasets/an-empty-tree-retired-everything.md)
+- [Work at an origin had no owner and no budget](bugs/datasets/an-origin-had-no-budget.md)
 - [Caches kept taken-down chunks for a year](bugs/datasets/caches-kept-chunks-for-a-year.md)
 - [Clients that work against nginx or Amazon failed here](bugs/datasets/clients-of-nginx-and-amazon.md)
 - [Commands denied changes that they had made](bugs/datasets/commands-denied-their-changes.md)
 - [A commit acted long after its publisher had gone](bugs/datasets/commit-outlasted-its-publisher.md)
 - [The catalog believed any commit](bugs/datasets/commit-was-believed.md)
+- [Commits stopped at size, and at a hole](bugs/datasets/commits-stopped-at-size.md)
 - [Crawlers under other names, and behind caches](bugs/datasets/crawlers-under-other-names.md)
 - [A path's date did not rise with its bytes](bugs/datasets/dates-did-not-rise.md)
 - [A fast clock left a dataset's dates in the future](bugs/datasets/dates-stayed-in-the-future.md)
@@ -413,6 +442,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Four faults of `dataset fetch` and `ls`](bugs/datasets/four-faults-of-fetch-and-ls.md)
 - [A hangup left a draft, and a refusal named the wrong cause](bugs/datasets/hangup-left-a-draft.md)
 - [An upload that a proxy had held was published](bugs/datasets/held-upload-was-published.md)
+- [`keep` retired the good version for a stray file, or for an older tree](bugs/datasets/keep-retired-for-an-unsound-successor.md)
 - [`latest` only redirects](bugs/datasets/latest-only-redirects.md)
 - [`wget -N` missed that `latest` had gone back](bugs/datasets/latest-went-back-unseen.md)
 - [Lists did not follow links](bugs/datasets/lists-did-not-follow-links.md)
@@ -420,6 +450,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A mapped file was published torn](bugs/datasets/mapped-file-was-published-torn.md)
 - [Mirrors took a page for a whole folder](bugs/datasets/mirrors-took-a-page-for-a-folder.md)
 - [One answer rested on two reads of the catalog](bugs/datasets/one-answer-from-two-reads.md)
+- [One answer of an origin passed for proof](bugs/datasets/one-answer-of-an-origin-passed-for-proof.md)
 - [One catalog hid all datasets](bugs/datasets/one-catalog-hid-all-datasets.md)
 - [The fetch of one file did not resume](bugs/datasets/one-file-did-not-resume.md)
 - [pip took a page for a whole folder](bugs/datasets/pip-took-a-page-for-a-folder.md)
@@ -437,6 +468,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [s3fs walked an empty `latest/`](bugs/datasets/s3fs-walked-an-empty-latest.md)
 - [Sound archives were refused](bugs/datasets/sound-archives-were-refused.md)
 - [A takedown's record led to the file's parts](bugs/datasets/takedowns-record-led-to-the-parts.md)
+- [Three gaps in the guards of a publication](bugs/datasets/three-gaps-in-the-guards-of-a-publication.md)
 - [Three small mismatches of S3 and Python](bugs/datasets/three-small-mismatches.md)
 - [A fetch's unfinished files filled the disk](bugs/datasets/unfinished-files-filled-the-disk.md)
 - [A dataset's used bytes were too low after a race](bugs/datasets/used-bytes-were-too-low.md)
@@ -558,14 +590,23 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Writes failed on a line that still delivered](bugs/network/writes-failed-on-a-line-that-delivered.md)
 - [Writes waited for a holder on a thin line](bugs/network/writes-waited-for-a-thin-holder.md)
 
+### Operators
+
+- [Hosts could not always reach the finished release](bugs/operators/hosts-missed-the-finished-release.md)
+- [Rollouts decided by silence, and by old flags](bugs/operators/rollouts-decided-by-silence.md)
+- [Steps that can't be undone were taken on trust](bugs/operators/steps-taken-on-trust.md)
+- [Tools showed zeros and green where they knew nothing](bugs/operators/zeros-for-the-unknown.md)
+
 ### Orders
 
 - [A late body made a change young](bugs/orders/a-late-body-made-a-change-young.md)
 - [A sender's last word can always be late](bugs/orders/a-senders-last-word.md)
 - [A sleep ended a declared loss](bugs/orders/a-sleep-ended-a-declared-loss.md)
 - [A wall clock aged publications' keys](bugs/orders/a-wall-clock-aged-publications-keys.md)
+- [A gateway that woke acted late](bugs/orders/a-woken-gateway-acted-late.md)
 - [An acceptance covered new copies](bugs/orders/an-acceptance-covered-new-copies.md)
 - [An accepted loss came back](bugs/orders/an-accepted-loss-came-back.md)
+- [An order gave up late volumes](bugs/orders/an-order-gave-up-late-volumes.md)
 - [An order looked like a refill](bugs/orders/an-order-looked-like-a-refill.md)
 - [An order was met by a past view](bugs/orders/an-order-met-by-a-past-view.md)
 - [Any view passed for a repeated `declare-lost`](bugs/orders/any-view-passed-for-a-loss.md)
@@ -602,6 +643,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A recount left a list of cells that were gone](bugs/repair/a-recount-left-a-list-of-cells-that-were-gone.md)
 - [A remade index left nobody sure](bugs/repair/a-remade-index-left-nobody-sure.md)
 - [A removed peer had the only copy](bugs/repair/a-removed-peer-had-the-only-copy.md)
+- [A returning peer deleted its data, and fetched it again](bugs/repair/a-returning-peer-deleted-its-data.md)
 - [An orderly stop vouched for a segment that had since been cut short](bugs/repair/a-stop-vouched-for-a-shorter-segment.md)
 - [A storm of index reads](bugs/repair/a-storm-of-index-reads.md)
 - [A third copy waited for a peer without memory](bugs/repair/a-third-copy-waited-for-memory.md)
@@ -653,6 +695,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A `Value` rounded wide integers](bugs/roles/a-value-rounded-wide-integers.md)
 - [JSON that a role had accepted failed any migration](bugs/roles/accepted-json-failed-migrations.md)
 - [A limit on addresses aborted peers](bugs/roles/address-limit-aborted-peers.md)
+- [An old build rewrote what it could not understand](bugs/roles/an-old-build-rewrote-foreign-values.md)
 - [Calls at one instant overflowed a rate](bugs/roles/calls-at-one-instant-overflowed-a-rate.md)
 - [A deposed owner denied a deletion or a method](bugs/roles/calls-denied-by-a-deposed-owner.md)
 - [Calls overtook an `on_start` that had to wait](bugs/roles/calls-overtook-a-refused-on-start.md)
@@ -660,6 +703,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Checking shelves, batches, reloads and floors](bugs/roles/checking-shelves-and-batches.md)
 - [Chunks that an async method read passed the memory budget](bugs/roles/chunks-past-the-memory-budget.md)
 - [Copying many small roles](bugs/roles/copying-many-small-roles.md)
+- [Dated calls acted after their stamp's end](bugs/roles/dated-calls-acted-late.md)
 - [A dead disk kept its roles in a full fabric](bugs/roles/dead-disk-owns-roles-in-a-full-fabric.md)
 - [Declared roles beyond the memory were skipped in silence](bugs/roles/declared-roles-beyond-the-memory.md)
 - [Deleted roles go on shelves](bugs/roles/deleted-roles-on-shelves.md)
@@ -697,6 +741,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A request got 503 after it had done something](bugs/roles/refused-after-it-ran.md)
 - [A repeated deletion was denied once the role was declared](bugs/roles/repeated-deletion-was-denied.md)
 - [Replay got a sound method set aside](bugs/roles/replay-got-a-method-set-aside.md)
+- [The engine measured the wrong things](bugs/roles/replays-measured-the-wrong-bytes.md)
 - [Replies to roles stayed for good](bugs/roles/replies-to-roles-stayed-for-good.md)
 - [A result under another name committed its error](bugs/roles/result-under-another-name.md)
 - [A declared role stayed deleted after it was resumed](bugs/roles/resumed-role-stayed-deleted.md)
@@ -714,9 +759,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A step's result read back as another value](bugs/roles/steps-results-read-back-as-others.md)
 - [A stuck chunk operation held up a role's others](bugs/roles/stuck-chunk-operation-held-up-others.md)
 - ["Suspended" came from a turn that never committed](bugs/roles/suspended-before-a-commit.md)
+- [Logs' tails and small entries passed the memory](bugs/roles/tails-and-small-entries-passed-the-memory.md)
 - [Timeouts deadlocked a cycle of roles](bugs/roles/timeouts-passed-for-sleeps.md)
 - [Repeating timers stopped, drifted and piled up](bugs/roles/timers-and-wrong-clocks.md)
 - [A timer's async method failed, and was never tried again](bugs/roles/timers-async-method-was-dropped.md)
+- [Tools showed a guess as a fact](bugs/roles/tools-showed-guesses-as-facts.md)
 - [Turns were counted, and not timed](bugs/roles/turns-were-counted-not-timed.md)
 - [An unloaded role keeps its generation](bugs/roles/unloaded-roles-keep-their-generation.md)
 - [Values that were read back as another variant](bugs/roles/values-that-became-other-variants.md)
@@ -749,16 +796,20 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Views
 
+- [A claimed address displaced its owner, and a name was judged by its own machine](bugs/views/a-claimed-address-displaced-its-owner.md)
 - [A copy on another port ended its running original](bugs/views/a-copy-on-another-port-ended-its-original.md)
 - [A crashed site was outwaited](bugs/views/a-crashed-site-was-outwaited.md)
 - [A damaged start shut an intact copy out](bugs/views/a-damaged-start-shut-an-intact-copy-out.md)
 - [A dead proposer plans nothing](bugs/views/a-dead-proposer-plans-nothing.md)
 - [A drain gave up a site too soon](bugs/views/a-drain-gave-up-a-site-too-soon.md)
 - [A first view outgrew a request](bugs/views/a-first-view-outgrew-a-request.md)
+- [A folder forgot who it was](bugs/views/a-folder-forgot-who-it-was.md)
 - [A leaver left before its view was stored](bugs/views/a-leaver-left-before-its-view-was-stored.md)
 - [A minority went on acting](bugs/views/a-minority-went-on-acting.md)
+- [A take-over missed running peers behind NAT, and old machines with new numbers](bugs/views/a-take-over-missed-machines.md)
 - [Each starved peer got a view of its own](bugs/views/a-view-for-each-starved-peer.md)
 - [Absent peers kept their addresses, and the fabric had no majority](bugs/views/absent-peers-kept-their-addresses.md)
+- [The peers of one host's image vouched for each other's names](bugs/views/an-image-vouched-for-itself.md)
 - [A peer answered for the member whose address it had taken](bugs/views/answers-from-a-peer-at-anothers-address.md)
 - [Blank clones let their originals in](bugs/views/blank-clones-let-their-originals-in.md)
 - [A peer woke and took a sound peer down](bugs/views/convictions-that-waited-in-a-paused-peer.md)
@@ -772,10 +823,12 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Two joiners were an empty quorum](bugs/views/joiners-are-an-empty-quorum.md)
 - [The download of a large view waited for a dead source](bugs/views/large-view-waited-for-a-dead-source.md)
 - [Probes of late peers kept them late](bugs/views/lateness-feeds-itself.md)
+- [Old machines served beside the fabric that had taken them over](bugs/views/old-machines-served-after-a-take-over.md)
 - [Helpers outbid each other faster than one slow disk could vote](bugs/views/one-slow-voter-and-fast-helpers.md)
 - [One view number was decided twice](bugs/views/one-view-number-decided-twice.md)
 - [An orderly stop was worse than a crash](bugs/views/orderly-stop-erased-the-boot-record.md)
 - [Requests went round between two peers, and nobody proposed](bugs/views/requests-went-round-a-taken-address.md)
+- [`found` succeeded while slots waited for founders that never started](bugs/views/slots-were-placed-on-absent-founders.md)
 - [Slow views kept restarted peers out](bugs/views/slow-views-reset-duplicate-checks.md)
 - [Proposers across a cut link outbid each other beside a slow disk](bugs/views/slow-voters-say-so.md)
 - [Starts forgot their votes together](bugs/views/starts-forgot-their-votes-together.md)
