@@ -248,6 +248,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A review of the checkers and fault tests since 020da4d](reviews/review-of-the-checkers.md)
 - [The changes to roles were tried by someone who wrote none of them](reviews/role-changes-were-tried.md)
 - [Roles, tried with two builds](reviews/roles-tried-with-two-builds.md)
+- [Rollouts and rotations were tried](reviews/rollouts-and-rotations-were-tried.md)
 - [Rules that no test guarded](reviews/rules-that-no-test-guarded.md)
 - [Bugs that the simulator found](reviews/simulator-bugs.md)
 - [Stored types, origins, reads and versions were checked](reviews/stored-types-and-reads-were-checked.md)
@@ -272,6 +273,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 ### Access
 
 - [A restore reopened what had been closed](bugs/access/a-restore-reopened-datasets.md)
+- [A stranger's stamp asked a catalog's owner](bugs/access/a-strangers-stamp-asked-an-owner.md)
 - [Dead credentials opened other doors, and failed ones closed public data](bugs/access/dead-credentials-opened-doors.md)
 - [Dot segments led past a proxy's rule](bugs/access/dots-passed-a-proxys-rule.md)
 - [Leads about access, and what became of each](bugs/access/leads-about-access.md)

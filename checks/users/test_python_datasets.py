@@ -236,3 +236,11 @@ def test_a_commit_of_too_many_deletions_is_refused_for_that(fabric: Fabric) -> N
     with pytest.raises(RequestError, match="too long"):
         datasets.commit("obs", delete=paths)
     assert datasets.commit("obs", delete=paths[:500]) == 2
+
+
+def test_only_a_tokens_read_can_wait_for_a_catalogs_owner(fabric: Fabric) -> None:
+    Client.local(fabric.folder).datasets.publish("obs", {"f": b"1"}, public=True)
+    url, stamp = f"{fabric.url(0)}/d/obs/1/f", {"Selvedge-Stamp": "1.1.peer-0"}
+    assert urllib3.request("GET", url, headers=stamp).status == 401
+    token = {"Authorization": f"Bearer {fabric.token}"}
+    assert urllib3.request("GET", url, headers=stamp | token).data == b"1"

@@ -5,6 +5,7 @@
 
 use super::{decode, given};
 use crate::Gateway;
+use crate::auth::Granted;
 use crate::error::Error;
 use hyper::http::request::Parts;
 use selvedge_dataset::{Catalog, Fabric};
@@ -30,6 +31,8 @@ pub async fn settle_dataset(
         ["d", name, ..] | ["v1", "datasets", name, ..]
             if head.method.is_safe() && given::has_stamp(head) =>
         {
+            // A stranger could otherwise put all its reads on one owner.
+            Granted::to(head, gateway).await?;
             let role = Catalog::of(&decode(name)?).is_freeing().into_invocation()?.role;
             Box::pin(settle(gateway, role)).await
         }

@@ -21,7 +21,7 @@ const WITNESSES: usize = 5;
 /// Follows the effects that wait.
 const AFTER_A_RESTORE: &str = "if the resource has a higher generation from before a restore, and the old fabric is gone, set that to 0";
 /// Follows the count of the slots whose full holders refuse writes.
-const NO_ROOM: &str = "new chunks are refused, since holders that they need are full; drop a pin, or add peers on another host";
+const NO_ROOM: &str = "new chunks are refused, since holders that they need are full; retire versions, drop a pin of your own, or add peers on another host";
 
 /// Follows the peers that have started elsewhere.
 const NO_VOTE: &str =
