@@ -23,11 +23,17 @@ struct Record {
     lengths: BTreeMap<String, u64>,
 }
 
-/// Whether only a peer's data folder has a file of this name.
+/// Whether only a peer's data folder has a file of this name. A host's name may begin like one.
 pub(crate) fn is_peers_file(name: &str) -> bool {
-    let is_numbered = |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit());
-    let mut prefixes = STATE.iter().chain(&["ballast-", "HISTORY-"]);
-    prefixes.any(|it| name.strip_prefix(it).is_some_and(is_numbered))
+    let is_number =
+        |it: &str, least| it.len() >= least && it.chars().all(|c| c.is_ascii_hexdigit());
+    match name.split_once('-') {
+        Some(("views" | "roles" | "shelves" | "chunks", rest)) => {
+            is_number(rest.split_once('.').map_or(rest, |it| it.0), 8)
+        }
+        Some(("expect" | "ballast" | "HISTORY", rest)) => is_number(rest, 1),
+        _ => false,
+    }
 }
 
 fn lengths(folder: &Path) -> io::Result<BTreeMap<String, u64>> {

@@ -572,6 +572,20 @@ fn a_finished_build_outlasts_damage_a_rotation_and_a_removal() {
         }
         mesh.renew(host);
     }
+    // To a folder that has not shipped it, the build may be a leaked key's.
+    std::fs::create_dir(mesh.path("other")).unwrap();
+    std::fs::copy(mesh.path("fabric/authority.toml"), mesh.path("other/authority.toml")).unwrap();
+    let admin = runtime.block_on(mesh.client("admin"));
+    let finished =
+        || runtime.block_on(admin.invoke(Rollout::of_fabric().status())).unwrap().plan.finished;
+    let before = finished().unwrap();
+    let digest = selvedge_types::Hash::of(before.statement.as_bytes()).to_string();
+    let refused = mesh.run("rotate --dir other --finish --sign another");
+    assert_eq!(refused.status.code(), Some(1));
+    assert!(String::from_utf8(refused.stderr).unwrap().contains(&digest));
+    assert!(mesh.run("rotate --dir other --finish --shut-out").status.success());
+    assert_eq!(finished().unwrap().signature, before.signature);
+    drop(admin);
     assert!(mesh.run("rotate --dir fabric --finish").status.success());
     std::fs::remove_dir_all(&programs).unwrap();
     mesh.renew(0);

@@ -6,6 +6,7 @@ mod address;
 mod fabric;
 pub(crate) mod output;
 pub(crate) mod rotation;
+pub(crate) mod shipped;
 pub(crate) mod sites;
 pub(crate) mod standstill;
 pub(crate) mod wording;

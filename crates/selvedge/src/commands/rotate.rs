@@ -2,7 +2,7 @@
 
 use super::found::Papers;
 use crate::Program;
-use crate::cli::{Fabric, Session, parse_seed, resolve_seeds, rotation, wording};
+use crate::cli::{Fabric, Session, parse_seed, resolve_seeds, rotation, shipped, wording};
 use anyhow::{Context, Result, ensure};
 use selvedge_client::{Client, Options};
 use selvedge_live::Authority;
@@ -35,13 +35,19 @@ pub struct Args {
     // if those peers may go. See journal/bugs/operators/steps-taken-on-trust.md.
     #[arg(long, requires = "finish")]
     shut_out: bool,
+    /// Signs this release with the new key, though it was not shipped from this folder.
+    // Keeps a build that another copy of the folder has shipped. None, since a leaked key may have
+    // shipped it. Give it if you know the build. See journal/bugs/operators/steps-taken-on-trust.md.
+    #[arg(long, requires = "finish", value_name = "DIGEST")]
+    sign: Vec<String>,
 }
 
-pub fn run(Args { dir, finish, seeds, shut_out }: Args, _: &Program) -> Result<ExitCode> {
+pub fn run(Args { dir, finish, seeds, shut_out, sign }: Args, _: &Program) -> Result<ExitCode> {
     let (mut authority, _lock) = Authority::lock(&dir)?;
     if finish && authority.retiring_admin().is_some() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        match runtime.block_on(prepare_finish(&authority, seeds_of(&dir, seeds), shut_out)) {
+        let seeds = seeds_of(&dir, seeds);
+        match runtime.block_on(prepare_finish(&authority, &dir, seeds, shut_out, &sign)) {
             Err(error) if shut_out => eprintln!("warning: {error:#}"),
             Err(error) => {
                 let refusal = Session::failed(format!("the rotation is not finished: {error:#}"));
@@ -87,8 +93,10 @@ fn seeds_of(dir: &Path, mut given: Vec<String>) -> Vec<SocketAddr> {
 /// Sees to it that nothing needs the old key any more: no peer, and no program that hosts may fetch.
 async fn prepare_finish(
     authority: &Authority,
+    dir: &Path,
     seeds: Vec<SocketAddr>,
     shut_out: bool,
+    consents: &[String],
 ) -> Result<()> {
     let advice = "can't ask the fabric whether all peers have the new key. Name a peer with --seed, \
         or give --shut-out";
@@ -111,16 +119,45 @@ async fn prepare_finish(
         lacking.len(),
         lacking[..lacking.len().min(MOST_NAMED)].join(", ")
     );
+    sign_again(&client, authority, dir, consents).await
+}
+
+/// Gives the new key's signature to the releases that the operator stands for, and fails if hosts may
+/// need another.
+async fn sign_again(
+    client: &Client,
+    authority: &Authority,
+    dir: &Path,
+    consents: &[String],
+) -> Result<()> {
     let unsigned = "can't sign the shipped programs with the new key";
     let plan = client.invoke(Rollout::of_fabric().status()).await.context(unsigned)?.plan;
-    let trusting = authority.issue("any")?;
+    let (trusting, mut unknown) = (authority.issue("any")?, Vec::new());
     for release in plan.finished.iter().chain(plan.open_trial().map(|it| &it.release)) {
+        let (statement, digest) = (release.statement.as_bytes(), shipped::digest(release));
+        let signature = authority.sign_release(statement)?;
         // The admin token can put any statement there.
-        if trusting.is_signed_release(release.statement.as_bytes(), &release.signature) {
-            let signature = authority.sign_release(release.statement.as_bytes())?;
-            let renewed = Signed { signature, ..release.clone() };
-            client.invoke(Rollout::of_fabric().sign_again(renewed)).await.context(unsigned)?;
+        if signature == release.signature
+            || !trusting.is_signed_release(statement, &release.signature)
+        {
+            continue;
         }
+        if consents.contains(&digest) {
+            shipped::note(dir, release).unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+        } else if !shipped::is_noted(dir, release) {
+            let named = format!("{digest} (serial {})", release.serial());
+            unknown.extend((!unknown.contains(&named)).then_some(named));
+            continue;
+        }
+        let renewed = Signed { signature, ..release.clone() };
+        client.invoke(Rollout::of_fabric().sign_again(renewed)).await.context(unsigned)?;
     }
+    ensure!(
+        unknown.is_empty(),
+        "the old key has signed releases that this folder has no note of shipping: {}. See `rollout \
+         status`. If one is yours, give --sign DIGEST. If not, undo it, or ship and finish your own \
+         build. --shut-out leaves them unsigned",
+        unknown.join(", ")
+    );
     Ok(())
 }

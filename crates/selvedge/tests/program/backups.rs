@@ -271,4 +271,11 @@ fn a_copy_that_was_cut_before_its_label_is_not_passed_over() {
     for order in ["restore", "vacate"] {
         assert_refused(&mut fabric.command(&[order, "--dir", &both]), "not copied whole");
     }
+
+    // Credentials are no peer's files, whatever their host is called.
+    std::fs::remove_dir_all(fabric.path("both/cut")).unwrap();
+    for peer in ["chunks-1-0", "roles-1", "expect-1", "views-20270110-0"] {
+        std::fs::write(fabric.path(&format!("both/{peer}.toml")), "").unwrap();
+    }
+    assert!(fabric.command(&["vacate", "--dir", &both]).status().unwrap().success());
 }

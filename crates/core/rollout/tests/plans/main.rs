@@ -39,7 +39,7 @@ struct Host {
     steps: u64,
     /// When its peer serves again.
     up_at: u64,
-    /// Whether that is because it has taken a turn.
+    /// Whether that is because it has changed its program, other than to go back from its own failure.
     is_changing: bool,
     switches_at: Option<u64>,
     has_full_disk: bool,
@@ -54,6 +54,8 @@ struct Host {
     drains_until: u64,
     /// How its trial is about to fail.
     failure: Option<String>,
+    /// Whether its last looks have made it give up its trial.
+    goes_back: bool,
     /// The release whose signature it does not know.
     refuses: Option<u64>,
     cannot_save: bool,
@@ -216,7 +218,10 @@ impl World {
         let idle = Vec::from_iter(host.has_dead_peer.then(|| dead.name.clone()));
         let peers = Vec::from_iter([peer].into_iter().chain(host.has_dead_peer.then_some(dead)));
         let now = Duration::from_millis(self.now_ms);
-        let report = host.follower.on_looks(now, peers, host.failure.take());
+        let (serial, failure) = (host.follower.programs().current().serial, host.failure.take());
+        let has_failed = failure.is_some() || is_deaf;
+        let report = host.follower.on_looks(now, peers, failure);
+        host.goes_back = has_failed && host.follower.programs().current().serial < serial;
         let report = Report { down, idle, is_settling, ..report };
         let plan = (!is_deaf && (!self.is_switch || fabric_up > SITES))
             .then(|| self.call(Rollout::of_fabric().report(report)).unwrap());
@@ -258,8 +263,8 @@ impl World {
                     // Some are silent for long enough to count as away.
                     let takes = if self.rng.one_in(5) { 45_000 } else { self.rng.below(4000) };
                     host.drains_until = self.now_ms + host.download_ms;
-                    let is_turn = self.plan.is_turn_of(&format!("h{at}"));
-                    (host.up_at, host.is_changing) = (host.drains_until + takes, is_turn);
+                    host.is_changing = !std::mem::take(&mut host.goes_back);
+                    host.up_at = host.drains_until + takes;
                 }
                 Action::Switch(wait) => {
                     host.switches_at = Some(self.now_ms + wait.as_millis() as u64)

@@ -1,7 +1,7 @@
 //! Signing programs, and keeping them in the fabric for as long as a host may need them.
 
 use super::Consent;
-use crate::cli::{Fabric, Session};
+use crate::cli::{Fabric, Session, shipped};
 use anyhow::{Context, Result, anyhow, ensure};
 use selvedge_live::Authority;
 use selvedge_role::CallError;
@@ -35,7 +35,8 @@ pub struct Args {
 }
 
 pub fn run(Args { programs, authority, canary, soak, consent, fabric }: Args) -> Result<ExitCode> {
-    let authority = Authority::load_from(&authority)
+    let folder = authority;
+    let authority = Authority::load_from(&folder)
         .context("only the authority's key can ship a program; give its folder with --authority")?;
     let mut files = Vec::<(Option<u16>, Vec<u8>)>::new();
     for path in &programs {
@@ -66,6 +67,9 @@ pub fn run(Args { programs, authority, canary, soak, consent, fabric }: Args) ->
         }
         let release = Release { fabric: fabric.0, serial, programs };
         let release = Signed::new(&release, |it| authority.sign_release(it))?;
+        if let Err(error) = shipped::note(&folder, &release) {
+            eprintln!("warning: {error:#}, so `rotate --finish` will ask about this build");
+        }
         let soak_ms = soak.as_millis().try_into().unwrap_or(u64::MAX);
         let start = Rollout::of_fabric().start(release, canary, soak_ms, consent.allow_migration);
         let started = client.invoke(start).await;
