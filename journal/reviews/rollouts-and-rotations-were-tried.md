@@ -1,6 +1,6 @@
 # Rollouts and rotations were tried
 
-An independent test of `8ece23a1`, `6b2a6ef7`, `62af4748` and `dbf70fab`, on real processes. Each find showed twice, and not without its trigger. The first and the last [are mended](../bugs/operators/a-rotation-vouched-for-a-leaked-key.md), as is the weakened test. The others have no test here yet.
+An independent test of `8ece23a1`, `6b2a6ef7`, `62af4748` and `dbf70fab`, on real processes. Each find showed twice, and not without its trigger. The first and the last [are mended](../bugs/operators/steps-taken-on-trust.md#a-rotation-vouched-for-a-leaked-key), as is the weakened test. The others have no test here yet.
 
 ## Finds
 
