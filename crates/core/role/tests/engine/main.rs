@@ -40,6 +40,7 @@ mod rollbacks;
 mod shuffled;
 mod skew;
 mod slips;
+mod spellings;
 mod standing;
 mod starts;
 mod timers;

@@ -172,6 +172,83 @@ fn an_old_build_keeps_any_foreign_value_or_waits() {
     }
 }
 
+/// Stores `$value` by one build, in each place, and gives the other build turns meanwhile.
+macro_rules! assert_survives {
+    ($writer:ident, $other:ident, $value:expr) => {
+        for place in 0..5 {
+            let writer = || Registry::default().with_role::<$writer::Attic>();
+            let (mut world, attic) = (World::new(writer()), $writer::Attic::at(0));
+            world.call(attic.put(place, Foreign($value))).unwrap();
+            world.deploy(Registry::default().with_role::<$other::Attic>());
+            world.run(120_000);
+            let tidied = world.call(attic.tidy());
+            assert!(matches!(tidied, Ok(()) | Err(Error::Suspended(_))), "{tidied:?}");
+            world.deploy(writer());
+            world.run(600_000);
+            assert_eq!(world.call(attic.all()), Ok(vec![Foreign($value)]), "it was rewritten");
+        }
+    };
+}
+
+#[test]
+fn a_list_that_an_old_build_reads_as_a_sorted_set_keeps_its_order() {
+    assert_survives!(new, old, New::Labels { labels: vec![3, 1, 2] });
+}
+
+build!(listed, Vec<u8>);
+build!(hashed, HashSet<u8>);
+
+#[test]
+#[should_panic(expected = "it was rewritten")]
+fn known_issue_a_list_that_an_old_build_reads_as_a_hash_set_is_reordered() {
+    assert_survives!(listed, hashed, vec![3, 1, 2]);
+}
+
+build!(with_limit, BTreeMap<String, Option<u8>>);
+build!(without_limit, OldNote);
+
+#[test]
+#[should_panic(expected = "it was rewritten")]
+fn known_issue_an_old_build_drops_a_foreign_field_that_is_null() {
+    assert_survives!(
+        with_limit,
+        without_limit,
+        [("n".into(), Some(1)), ("limit".into(), None)].into()
+    );
+}
+
+/// A set that is written as words.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+struct Scopes(HashSet<String>);
+
+impl From<String> for Scopes {
+    fn from(words: String) -> Scopes {
+        Scopes(words.split(' ').map(Into::into).collect())
+    }
+}
+
+impl From<Scopes> for String {
+    fn from(scopes: Scopes) -> String {
+        Vec::from_iter(scopes.0).join(" ")
+    }
+}
+
+build!(scoped, Scopes);
+
+#[test]
+fn a_hash_set_in_a_string_is_stored_and_read() {
+    for seed in 0..100 {
+        let words = ["read write", "a b c d e f g h"][seed as usize % 2];
+        let (scopes, attic) = (Scopes::from(String::from(words)), scoped::Attic::at(0));
+        let mut world = World::new(Registry::default().with_role::<scoped::Attic>());
+        world.call(attic.put(seed as u8 % 5, Foreign(scopes.clone()))).unwrap();
+        world.run(120_000);
+        assert_eq!(world.call(attic.tidy()), Ok(()), "seed {seed}");
+        assert_kept(world.call(attic.all()), scopes, seed);
+    }
+}
+
 macro_rules! depot {
     ($module:ident, [$($option:tt)*], [$($variant:ident)?], [$($field:ident)?]) => {
         mod $module {

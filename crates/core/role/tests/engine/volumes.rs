@@ -83,6 +83,13 @@ fn a_fan_out_ends_or_is_told_of_its_limit() {
 }
 
 #[test]
+#[should_panic(expected = "the fan-out has failed")]
+fn known_issue_one_long_text_for_many_roles_counts_each_time() {
+    let (reached, _) = world().call(Feed::at("a").publish(0, 72)).unwrap();
+    assert_eq!(reached, 72, "the fan-out has failed");
+}
+
+#[test]
 fn a_long_replay_is_timed_in_laps() {
     let mut world = world();
     world.registry = world.registry.with_guard(|_, _, code| {

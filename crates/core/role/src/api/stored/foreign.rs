@@ -3,16 +3,19 @@
 extern crate std;
 
 use super::bare::{fields_within, without_rest};
-use super::loss::find_loss;
+use super::loss::{Shuffled, find_loss};
 use super::rest::Visit;
 use super::text::Text;
 use super::{Closed, Stored};
 use crate::api::json::Spelling;
+use crate::api::sorted::Sorted;
 use alloc::string::String;
 use core::cell::Cell;
 use core::ops::{Deref, DerefMut};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::ser::{Formatter, Serializer};
+use std::io;
 
 /// Stores a type from another crate, such as a UUID or a date, in its own JSON.
 ///
@@ -93,8 +96,53 @@ where
     let Text(read) = Text::deserialize(from)?;
     let value: T = serde_json::from_str(read.get()).map_err(Error::custom)?;
     let written = serde_json::to_string(&value).map_err(Error::custom)?;
-    let loss = (written != read.get()).then(|| find_loss(read.get(), &written, SPELLING.get()));
+    let loss = (written != read.get()).then(|| find_rewrite(&value, read.get(), &written));
     loss.flatten().map_or(Ok(value), |why| Err(Error::custom(why)))
+}
+
+/// Says how `written` differs from `read`, which gave `value`. Order counts unless the type has none.
+fn find_rewrite<T: Serialize + DeserializeOwned>(
+    value: &T,
+    read: &str,
+    written: &str,
+) -> Option<String> {
+    /// A hash table of two keeps its order so often about once in 2^64 times.
+    const TRIES: usize = 64;
+    let spelling = SPELLING.get();
+    let loss = |from: &str, shuffled| find_loss(from, written, spelling, shuffled);
+    if spelling == Spelling::Free {
+        return loss(read, Shuffled::Elements);
+    }
+    let shuffled = if may_have_hash_set(value) { Shuffled::Elements } else { Shuffled::Fields };
+    loss(read, shuffled)?;
+    if loss(read, Shuffled::Characters).is_some() {
+        return loss(read, Shuffled::Elements);
+    }
+    // A table that the type hides, as in a string, shows by giving another order for the same JSON.
+    let again = || serde_json::to_string(&serde_json::from_str::<T>(read).ok()?).ok();
+    let varies =
+        (0..TRIES).filter_map(|_| again()).any(|it| it != written && loss(&it, shuffled).is_some());
+    (!varies).then(|| "its type would write it again in another order".into())
+}
+
+/// [`Sorted`] writes each hash table as raw JSON.
+fn may_have_hash_set(value: &impl Serialize) -> bool {
+    struct Finder<'a>(&'a mut bool);
+
+    impl Formatter for Finder<'_> {
+        fn write_raw_fragment<W: ?Sized + io::Write>(
+            &mut self,
+            _: &mut W,
+            json: &str,
+        ) -> io::Result<()> {
+            *self.0 |= json.contains('[');
+            Ok(())
+        }
+    }
+
+    let mut found = false;
+    let mut to = Serializer::with_formatter(io::sink(), Finder(&mut found));
+    Sorted(value).serialize(&mut to).is_err() || found
 }
 
 /// The same for a closed place, where no stored record within the `T` may keep a field either.

@@ -1,12 +1,27 @@
-//! What one JSON text has and another lacks, whatever the order of fields and elements.
+//! What one JSON text has and another lacks, whatever the order of fields.
 
 use crate::api::json::Spelling;
 use crate::api::tree::Node;
 use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
 
+/// What may be in another order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Shuffled {
+    Fields,
+    /// Also the elements of arrays.
+    Elements,
+    /// Also the characters of strings.
+    Characters,
+}
+
 /// Says what of `read` is not in `written`. That may have more fields, and lack those that are `null`.
-pub(super) fn find_loss(read: &str, written: &str, spelling: Spelling) -> Option<String> {
-    let mut parts = Parts { spelling, numbers: BTreeMap::new(), counts: Vec::new() };
+pub(super) fn find_loss(
+    read: &str,
+    written: &str,
+    spelling: Spelling,
+    shuffled: Shuffled,
+) -> Option<String> {
+    let mut parts = Parts { spelling, shuffled, numbers: BTreeMap::new(), counts: Vec::new() };
     for (json, weight) in [(read, 1), (written, -1)] {
         Node::parse(json.as_bytes()).inspect(|root| parts.add(root, None, weight));
     }
@@ -17,12 +32,16 @@ pub(super) fn find_loss(read: &str, written: &str, spelling: Spelling) -> Option
     Some(match part {
         Part::Field(name) => format!("unknown field {path}.{name}"),
         Part::Value(text) => format!("its type would not write {text:.80} again, at {path}."),
+        Part::Element(index) => {
+            format!("its type would not write element {index} again, at {path}.")
+        }
     })
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Part {
     Field(String),
+    Element(usize),
     /// A leaf in its usual spelling, or the sign that opens an array or an object.
     Value(String),
 }
@@ -30,6 +49,7 @@ enum Part {
 /// Each part has a number, so that a long name is not copied for each one below it.
 struct Parts {
     spelling: Spelling,
+    shuffled: Shuffled,
     /// By the number of the field that they lie in.
     numbers: BTreeMap<(Option<usize>, Part), usize>,
     counts: Vec<isize>,
@@ -38,11 +58,13 @@ struct Parts {
 impl Parts {
     fn add(&mut self, node: &Node, field: Option<usize>, weight: isize) {
         if self.spelling == Spelling::Exact {
-            self.count(field, Part::Value(usual(node)), weight);
+            self.count(field, Part::Value(usual(node, self.shuffled)), weight);
         }
-        for part in &node.parts {
+        for (index, part) in node.parts.iter().enumerate() {
             if !node.is_object() {
-                self.add(part, field, weight);
+                let own = (self.shuffled == Shuffled::Fields)
+                    .then(|| self.count(field, Part::Element(index), weight));
+                self.add(part, own.or(field), weight);
             } else if part.text != "null" {
                 let name = serde_json::from_str(part.name).unwrap_or_else(|_| part.name.into());
                 let own = self.count(field, Part::Field(name), weight);
@@ -61,18 +83,26 @@ impl Parts {
     fn spell(&self, field: Option<usize>) -> String {
         match self.numbers.iter().find(|(_, number)| Some(**number) == field) {
             Some(((above, Part::Field(name)), _)) => format!("{}.{name}", self.spell(*above)),
-            _ => String::new(),
+            Some(((above, _), _)) => self.spell(*above),
+            None => String::new(),
         }
     }
 }
 
 /// One text for all ways in which JSON can write the same value.
-fn usual(node: &Node) -> String {
+fn usual(node: &Node, shuffled: Shuffled) -> String {
     let usual = match node.text.as_bytes()[0] {
         b'{' | b'[' if !node.parts.is_empty() || node.text[1..].trim_start().len() == 1 => {
             Some(node.text[..1].into())
         }
-        b'"' => serde_json::from_str::<String>(node.text).ok().map(|it| format!("{it:?}")),
+        b'"' => serde_json::from_str::<String>(node.text).ok().map(|mut text| {
+            if shuffled == Shuffled::Characters {
+                let mut characters = Vec::from_iter(text.chars());
+                characters.sort_unstable();
+                text = String::from_iter(characters);
+            }
+            format!("{text:?}")
+        }),
         b'-' | b'0'..=b'9' => decimal(node.text),
         _ => None,
     };
