@@ -1,6 +1,6 @@
 # Roles, tried with two builds
 
-An independent test of `9c0d778b` to `99733717`, on real peers. One program with nine stored types was built on the last release and on the change. Each find repeats, and passes without its trigger. The causes were read, and none is mended.
+An independent test of `9c0d778b` to `99733717`, on real peers. One program with nine stored types was built on the last release and on the change. Each find repeats, and passes without its trigger. The causes were read. [Some are mended](../bugs/roles/order-in-foreign-values.md).
 
 ## Finds
 
