@@ -210,6 +210,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A drain passed over a peer that was down](reviews/a-drain-passed-over-a-peer-that-was-down.md)
 - [A late report undid a newer one](reviews/a-late-report-undid-a-newer-one.md)
+- [A mirror's role and its fence (53891a1f, a1326dfc to c2d966df)](reviews/a-mirrors-role-and-its-fence.md)
 - [A newcomer followed the manual](reviews/a-newcomer-followed-the-manual.md)
 - [The changes of access and of the clients were tried](reviews/access-and-clients-were-tried.md)
 - [Breaking the handover and the list of lost chunks](reviews/breaking-handovers-and-losses.md)
@@ -257,6 +258,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The sweeps of `1bcf6e86`](reviews/sweeps-of-1bcf6e86.md)
 - [The sweeps of `3d6cbb52`](reviews/sweeps-of-3d6cbb52.md)
 - [The sweeps of `cf93f655`](reviews/sweeps-of-cf93f655.md)
+- [The tests over several seeds, and three other changed tests](reviews/tests-over-several-seeds.md)
 - [The tests that changed from `3d6cbb52` to `753044bd`](reviews/tests-that-changed-up-to-753044bd.md)
 - [The tests that changed from `f2522a34` to `8b840311`](reviews/tests-that-changed-up-to-8b840311.md)
 - [The tests that changed from `ec891fac` to `ca0804b5`](reviews/tests-that-changed-up-to-ca0804b5.md)
@@ -447,6 +449,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [`keep` retired the good version for a stray file, or for an older tree](bugs/datasets/keep-retired-for-an-unsound-successor.md)
 - [`latest` only redirects](bugs/datasets/latest-only-redirects.md)
 - [`wget -N` missed that `latest` had gone back](bugs/datasets/latest-went-back-unseen.md)
+- [Leave to shrink outlived its order](bugs/datasets/leave-to-shrink-outlived-its-order.md)
 - [Lists did not follow links](bugs/datasets/lists-did-not-follow-links.md)
 - [The manual's `aws s3 sync` left a mixed copy](bugs/datasets/manuals-sync-left-a-mixed-copy.md)
 - [A mapped file was published torn](bugs/datasets/mapped-file-was-published-torn.md)
@@ -735,6 +738,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Five old notes on roles were checked](bugs/roles/old-notes-on-roles-were-checked.md)
 - [One role that did not fit a peer's memory stopped all repairs to that peer](bugs/roles/one-role-stopped-all-repairs-to-a-peer.md)
 - [One upgraded peer stopped a role that was deleted after a rollback](bugs/roles/one-upgraded-peer-stopped-a-reset-role.md)
+- [Order in foreign values counted where it should not, and not where it should](bugs/roles/order-in-foreign-values.md)
 - [An argument that panicked ended two peers](bugs/roles/panicking-argument-ended-peers.md)
 - [Popping a map was quadratic](bugs/roles/popping-a-map-was-quadratic.md)
 - [A client's raw JSON set a later build's fields](bugs/roles/raw-json-set-later-fields.md)

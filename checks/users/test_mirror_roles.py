@@ -37,6 +37,19 @@ def test_a_path_that_was_never_fetched_is_not_absent_after_the_mirror_has_gone(
     assert [get(fabric, it)[0] for it in ["000", "001"]] == [200, 400]
 
 
+def test_leave_to_shrink_ends_with_the_next_order(fabric: Fabric, origin: Slow) -> None:
+    origin.files = {f"{it:03}": b"data" for it in range(20)}
+    origin.hook = lambda _: False
+    ask(fabric, "mirror", "add", "obs", origin.url, "--public")
+    ask(fabric, "mirror", "sync", "obs")
+    add(fabric, origin.url)
+    ask(fabric, "mirror", "sync", "obs", "--allow-shrink")
+    origin.files = {"000": b"data"}
+    ask(fabric, "mirror", "add", "obs", origin.url, "--keep=1")
+    assert run(fabric, "mirror", "sync", "obs").returncode
+    assert len(mirrored(fabric)) == 20
+
+
 def test_a_whole_mirrors_files_make_room_and_its_versions_stay(
     fabric: Fabric, origin: Slow
 ) -> None:

@@ -31,3 +31,5 @@ A first view that only marked the empty peer down was not a cold start, which le
 A true folder still counts as an old copy if another start of its peer was admitted meanwhile: one of two empty starts without a power cut, the second too while the first is down to be mounted, or a mount point that has served before. Slots then wait for orders, which lose nothing once the volumes are back.
 
 **Tests.** `wire/late_volumes.rs`, with each rule switched off by a planted bug. Sweeps draw late volumes and damaged views after a power cut, and catch `empty-start-replaces-folder`.
+
+Two tests in `model/losses.rs` had one order free a slot beside a wiped holder. They now give that holder its own order, and one first requires that the slot waits without it.

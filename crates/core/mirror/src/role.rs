@@ -378,7 +378,7 @@ impl Mirror {
         flow.call(Index::of_fabric().note(flow.name().into(), true)).await?;
         let generation = tell_catalog(flow, Mirroring::Add(plan.settings)).await?;
         flow.step_with("set", (plan, generation), |me, cx, (plan, generation)| {
-            me.generation = Some(generation);
+            (me.generation, me.may_shrink) = (Some(generation), false);
             let former = me.plan.as_ref().map(|it| &it.source);
             me.stock.turn_to(&plan.source, former);
             if former.map(Source::place) != Some(plan.source.place()) {

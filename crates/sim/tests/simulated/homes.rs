@@ -20,10 +20,7 @@ fn a_crowd_fills_no_homes_line() {
 #[test]
 fn homes_outlast_the_loss_of_their_campus() {
     let text = include_str!("../../../../scenarios/homes-blackout.toml");
-    let mut scenario = Scenario::parse(text).unwrap();
-    // A run has about 50 writes of chunks, so their p99 is only its slowest.
-    scenario.expect.as_mut().unwrap().chunk_put_p99_ms = None;
-    let runs = passing_runs_of(&scenario, 1..=5);
+    let runs = passing_runs_of(&Scenario::parse(text).unwrap(), 1..=5);
     assert_median(&runs, "gap", 1800.0, |it| it.report.longest_role_gap_ms);
     for (kind, limit) in [
         (Kind::RoleRead, 500.0),
@@ -79,7 +76,7 @@ fn a_calm_home_sends_little_however_many_homes_there_are() {
     let [few, many] = runs.each_ref().map(|runs| mean(runs, usual));
     assert!(many < 95.0 && many < 1.25 * few, "a home sent {few}, and then {many} kbit/s");
     let [few, many] = runs.each_ref().map(|runs| mean(runs, busiest));
-    assert!(few < 180.0 && many < 320.0, "the busiest sent {few}, and then {many} kbit/s");
+    assert!(few < 180.0 && many < 290.0, "the busiest sent {few}, and then {many} kbit/s");
 }
 
 #[test]

@@ -117,7 +117,7 @@ fn chunks_wait_under_3_s_when_the_sites_lines_are_offered_twice_what_they_carry(
         assert_eq!(run.marks.get("router-window-refuses"), None, "calls go before chunks");
         assert_eq!(after.all.served, after.all.sent, "the lines' queues stand");
     }
-    assert_median(&runs, "p99", 2550.0, |it| {
+    assert_median(&runs, "p99", 2400.0, |it| {
         it.report.goodput.phases[2].all.served_p99_ms.unwrap()
     });
 }

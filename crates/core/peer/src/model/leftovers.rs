@@ -174,6 +174,16 @@ fn a_pin_that_only_a_departed_peer_has_is_handed_over_with_the_body() {
 }
 
 #[test]
+fn a_peer_that_expects_its_slot_back_hands_its_pin_over_too() {
+    let mut world = World::new(None);
+    world.play(&[CreatePins, PinnedPut(Y, 1, 1)]).play(ONLY_C_HEARS_X);
+    world.play(&[PinnedPut(X, 1, 2)]).play(C_IS_REPLACED).play(&[Restart(C)]);
+    world.play(&[A, B, D].map(|it| Release(Link(C, it))));
+    world.play(&[Wait; 4]).play(&[DropPin(1)]).play(&[Wait; 8]);
+    assert!([A, B, C, D].iter().all(|&node| world.holds(node, 1)));
+}
+
+#[test]
 fn a_leftover_waits_for_a_quorum_and_not_for_the_third_holder() {
     let mut world = World::new(None);
     world.play(ONLY_C_HEARS_X).play(&[Put(X, 1)]).play(C_IS_REPLACED);
@@ -186,10 +196,11 @@ fn a_leftover_waits_for_a_quorum_and_not_for_the_third_holder() {
 
 #[test]
 fn only_a_takedown_or_the_drop_of_its_pins_deletes_a_leftover_that_nobody_has() {
-    for ending in [TakeDown(1), DropPin(1)] {
+    let endings = [TakeDown(1), DropPin(1)];
+    for (ending, state) in endings.into_iter().flat_map(|it| [(it, Wait), (it, Drain(C))]) {
         let mut world = World::new(None);
         world.play(&[CreatePins]).play(ONLY_C_HEARS_X).play(&[PinnedPut(X, 1, 1)]);
-        world.play(C_IS_REPLACED).play(&[Restart(C)]).play(&[Wait; 10]);
+        world.play(C_IS_REPLACED).play(&[Restart(C), state]).play(&[Wait; 10]);
         assert!(world.holds(C, 1));
         assert!(!world.play(&[ending]).play(&[Wait; 30]).holds(C, 1), "{ending:?}");
     }

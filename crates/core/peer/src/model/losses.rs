@@ -56,7 +56,9 @@ fn the_order_that_completes_a_slot_does_not_give_up_a_holder_that_is_down() {
 #[test]
 fn the_order_frees_a_slot_that_waits_for_the_named_peer() {
     let mut world = World::new(None);
-    world.play(ONLY_A_HAS_IT).play(&[Lose(A), Append(Y, 2), Read(Y)]);
+    world.play(ONLY_A_HAS_IT).play(&[Lose(A), Append(Y, 2), Wait]);
+    assert_eq!(world.history.outcome(2), None, "no order has named the folder that C had");
+    world.play(&[Lose(C), Wait, Read(Y)]);
     assert_eq!(world.history.values(3), Some([2].into()));
 }
 
@@ -69,6 +71,9 @@ fn loses_the_chunk(later: &[Step], bug: Option<&'static str>) -> bool {
     // The operator can accept the second loss too. An order just after rot may be older than it.
     if later.iter().any(|step| matches!(step, LoseBodies(_))) {
         world.play(&[Lose(A)]).play(&[Wait; 24]);
+    }
+    if later.iter().any(|step| matches!(step, Wipe(_))) {
+        world.play(&[Lose(C)]);
     }
     world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
     assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
