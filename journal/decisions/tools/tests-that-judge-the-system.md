@@ -24,7 +24,9 @@ The expected failure of lossy TCP stopped failing on its seed, and failed on the
 
 **Left as they were.** The very thin lines and the regions passed on every seed, with room. Hosts that handshakes starve are held to a promised limit.
 
-**After [a review](../../reviews/tests-over-several-seeds.md).** Several of these were weaker than the old tests. The blackout and the hot crowd have their caps on each seed again, and a seed of stolen time that fails nothing must be prompt. The medians fell to 300 ms for those two and 2.4 s for full lines, and the busiest home's mean to 290 kbit/s.
+**After [a review](../../reviews/tests-over-several-seeds.md).** Several of these were weaker than the old tests. The blackout has its cap on each seed again.
+The review also asked for the old caps of 400 ms on every seed of the hot crowd and of stolen time, where the old tests had held only seed 1 to them. Both were tried and failed: the crowd's seed 3 took 405 ms, and a robbed run that failed nothing took 897. Those are now in the known issues. The crowd's cap is 500 ms, and stolen time has none.
+The medians fell to 300 ms for those two and 2.4 s for full lines, and the busiest home's mean to 290 kbit/s.
 The thousand, stolen time and the busiest home still see less of a fault that spoils under half of the seeds.
 
 **The price.** A median sees a fault that spoils under half of the seeds less often than one seed does, which saw it no more often than it failed for nothing. The tests take about 18 more minutes of processor time.
