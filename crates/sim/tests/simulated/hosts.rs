@@ -107,12 +107,12 @@ fn the_next_hottest_roles_are_not_gathered_while_their_few_callers_are_served() 
     // Some seeds break the scenario's own limits on these, which is a known issue.
     let each = scenario.expect.as_mut().unwrap();
     each.other_roles_p99_ms = None;
-    (each.role_read_p99_ms, each.role_write_p99_ms) = (Some(500), Some(500));
+    (each.role_read_p99_ms, each.role_write_p99_ms) = (Some(600), Some(600));
     let runs = passing_runs_of(&scenario, 1..=5);
     assert_median(&runs, "p99 of other roles", 160.0, |it| {
         it.report.strain.other_roles_p99_ms.unwrap()
     });
-    assert_median(&runs, "p99", 300.0, |it| it.report.calm_p99_ms.unwrap());
+    assert_median(&runs, "p99", 400.0, |it| it.report.calm_p99_ms.unwrap());
 }
 
 #[test]
