@@ -172,7 +172,7 @@ fn a_thousand_overloaded_peers_get_over_the_loss_and_return_of_a_fifth() {
     assert!(flawless >= 3 && is_mostly_up, "late, and marked down: {:?}", Vec::from_iter(figures));
 }
 
-/// A third to a half of all seeds are late in some way.
+/// A third to two thirds of all seeds are late in some way.
 #[test]
 #[should_panic(expected = "a returned peer stays behind")]
 fn known_issue_one_of_a_thousand_overloaded_peers_can_stay_behind_after_its_sites_return() {
