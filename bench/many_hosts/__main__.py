@@ -4,7 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
-from . import gather, plan, summary
+from . import figures, gather, plan, summary
 from .machine import Machine
 
 
@@ -23,20 +23,23 @@ def parser() -> argparse.ArgumentParser:
     run.add_argument("--founding", type=int, default=20, help="seconds from then to the preload")
     run.add_argument("--watch", type=int, default=60, help="seconds of the load to count usage in")
     run.add_argument("--load", action="append", default=[], help="an option for `selvedge load`")
-    run.add_argument("scenario", type=Path)
-    run.add_argument("--seed", type=int, default=1)
     run.add_argument("--start", type=int, required=True, help="of the load, in Unix time")
     run.add_argument("--data", type=Path, required=True, help="a new folder for the peers")
-    gathering = commands.add_parser(
-        "gather", help="send the records to machine 0, which goes first"
-    )
+    gathering = commands.add_parser("gather", help="send the records to the judge, or take them")
+    gathering.add_argument("--judge", required=True, help="the address of a machine with no peers")
     gathering.add_argument("--patience", type=int, default=60, help="in seconds")
     summing = commands.add_parser("summary", help="show where the time went")
-    summing.add_argument("--clients", type=Path, required=True, help="from `report --clients`")
     summing.add_argument("--loss", type=float, help="the second in which a site lost power")
-    for each in run, gathering:
-        each.add_argument("--index", type=int, required=True, help="this machine's line, from 0")
-    for each in run, gathering, summing:
+    run.add_argument("--index", type=int, required=True, help="this machine's line, from 0")
+    gathering.add_argument("--take", action="store_true", help="this machine is the judge")
+    figuring = commands.add_parser("figures", help="show how well the fabric recovered")
+    figuring.add_argument("--report", type=Path, required=True, help="from `report --json`")
+    for each in run, figuring:
+        each.add_argument("scenario", type=Path)
+        each.add_argument("--seed", type=int, default=1)
+    for each in summing, figuring:
+        each.add_argument("--clients", type=Path, required=True, help="from `report --clients`")
+    for each in run, gathering, summing, figuring:
         each.add_argument("--records", type=Path, required=True, help="a folder")
     return top
 
@@ -50,15 +53,18 @@ def main() -> int:
             for host, address in zip(hosts, addresses, strict=True):
                 host.address = address
             plan.found(args.selvedge, args.scenario, hosts, args.fabric)
+        case "gather" if args.take:
+            args.records.mkdir(parents=True, exist_ok=True)
+            senders = {host.address for host in plan.read(args.fabric)}
+            gather.receive(args.records, args.judge, senders, args.patience)
         case "gather":
-            first, *others = plan.read(args.fabric)
-            if args.index:
-                gather.send(args.records, first.address, args.patience)
-            else:
-                senders = {host.address for host in others}
-                gather.receive(args.records, first.address, senders, args.patience)
+            gather.send(args.records, args.judge, args.patience)
         case "summary":
             summary.show(plan.read(args.fabric), args.records, args.clients, args.loss)
+        case "figures":
+            machines = summary.read(plan.read(args.fabric), args.records, args.clients)
+            faults = plan.faults(args.selvedge, args.scenario, args.seed)
+            figures.show(machines, faults, args.report)
         case "run":
             machine = Machine(**{name: vars(args)[name] for name in Machine.__dataclass_fields__})
             return machine.run(args.lead, args.founding, args.watch, args.load)

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import json
+import os
 import socket
 import time
 import urllib.request
@@ -17,31 +18,46 @@ TICKS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 KERNEL_THREAD = 0x0020_0000
 
 
+def text_of(path: str) -> str:
+    """Far cheaper than `Path.read_text`, with which a census took a tenth of its second."""
+    file = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(file, 4096).decode(errors="replace")
+    finally:
+        os.close(file)
+
+
+def ticks(task: str) -> tuple[int, int]:
+    """In user mode, and in the kernel."""
+    user, system = text_of(f"{task}/stat").rsplit(")", 1)[1].split(maxsplit=13)[11:13]
+    return int(user), int(system)
+
+
 @functools.cache
-def job_of(process: Path) -> str:
+def job_of(pid: str) -> str:
     """Kept, since a process that is ending has no command line."""
-    match (process / "cmdline").read_text().split("\0"):
+    match text_of(f"/proc/{pid}/cmdline").split("\0"):
         case [program, "peer" | "load" as job, *_] if "selvedge" in program:
             return job
-    name, fields = (process / "stat").read_text().rsplit(")", 1)
+    name, fields = text_of(f"/proc/{pid}/stat").rsplit(")", 1)
     return "kernel" if int(fields.split()[6]) & KERNEL_THREAD else "other " + name.split("(", 1)[1]
 
 
 def threads() -> dict[str, dict[str, int]]:
     """Each thread's counts so far, in hundredths of a second. `queued` is its wait for the core."""
     counts = {}
-    for process in Path("/proc").glob("[0-9]*"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
-            job = job_of(process)
-            for thread in (process / "task").iterdir():
-                fields = (thread / "stat").read_text().rsplit(")", 1)[1].split()
-                user, system = int(fields[11]), int(fields[12])
-                if job not in ("peer", "load"):
-                    counts[thread.name] = {job: user + system}
-                    continue
-                part = job if job == "load" or thread.name == process.name else "peer's helpers"
-                queued = int((thread / "schedstat").read_text().split()[1]) // 10_000_000
-                counts[thread.name] = {
+            job = job_of(pid)
+            if job not in ("peer", "load"):
+                counts[pid] = {job: sum(ticks(f"/proc/{pid}"))}
+                continue
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                task = f"/proc/{pid}/task/{thread}"
+                part = job if job == "load" or thread == pid else "peer's helpers"
+                user, system = ticks(task)
+                queued = int(text_of(f"{task}/schedstat").split()[1]) // 10_000_000
+                counts[thread] = {
                     f"{part} user": user,
                     f"{part} system": system,
                     f"{part} queued": queued,
@@ -95,8 +111,10 @@ def record(path: Path, times: dict[str, int], seconds: range) -> None:
                 if before:
                     used = Counter[str]()
                     for name, counts in now[1].items():
-                        used += Counter(counts) - Counter(before[1].get(name, {}))
-                    period = {"from": second - EVERY, "seconds": now[0] - before[0], "used": used}
+                        old = before[1].get(name, {})
+                        for what, count in counts.items():
+                            used[what] += max(count - old.get(what, 0), 0)
+                    period = {"from": second - EVERY, "seconds": now[0] - before[0], "used": +used}
                     print(json.dumps(period), file=out)
                 before = now
 
