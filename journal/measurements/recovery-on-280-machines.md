@@ -7,3 +7,41 @@ On 280 machines of one core, `582652bd` lost nothing, but failed requests for 24
 1. **What stands in the way, second by second?** The simulator shows the blackout, understates the heal, and does not show the surge at all. Mends that won there gained almost nothing on nearly full live cores.
 2. **Why did one slow machine's client have all the main job's failures, and why was the last machine ready only after 105 s?**
 3. **Do the mends hold on machines?** One machine has no stolen time, no tunnel, and no paths that must open again, which begin above 256 machines. So 280 is the smallest cluster that answers this.
+
+## Method
+
+`bench/many_hosts`, with default settings, builds of the `cargo install` profile, and a fifth of the requests through HTTP. Sixty sites lay in eight regions, 10 to 120 ms apart. Packets had up to 60,000 bytes, and none was dropped on purpose.
+A machine with no peers judged. **Each build had fresh machines,** whose processors and neighbours differ, so one build's gain over another is partly luck. A second *fails* if over 1% of some kind of request, due in it, fails or takes 10 s.
+Runs that were traced also read each machine's counters every second, 20 peers' `/metrics`, and a few profiles.
+
+**How to read a machine.** A full one shows no idle time and 25% stolen. That is the host's own work for its packets, so it comes with load. Of a full core the peers get 20%, the client 5%, and the tunnel with the kernel half.
+Calm takes 1,800 to 2,100 packets a second, in and out, and a machine is full at about 4,000. So there is room for only 250 more frames a second from each peer. No function of ours has over 1.5% of a profile.
+
+## What stood in the way of `09df9cfb`
+
+It recovers as `582652bd` does. The rig's census then took a tenth of every fifth second, and a hundredth in all later runs.
+
+**The blackout.** Power went at second 15, and the peers started from 23.0 to 28.2.
+
+| Seconds | Served a second, of 42,000 | Full machines | A peer's frames from links; those it only carried | What happened |
+|---|---|---|---|---|
+| 8 to 14 | All | 10 | 60; 12 | Calm |
+| 24 to 29 | 2,000 to 12,000 | 272 | 1,470; 1,210, falling to 630; 400 | No view lists the peers, so they have no datagrams |
+| 30 to 40 | 17,000 | 260 | 600; 350 | A view at 29.6 listed only 467 peers. The next came **10.8 s** later |
+| 41 to 49 | 10,000 | 270 | 450; 190 | Retried writes join in. Two fifths of the peers wait for two more views, each after a rest of 3 s |
+| 50 to 62 | 15,000 to 40,000 | 200 to 100 | 250; 60 | Roles get owners. A peer compares 2 or 3 slots a second, of 170 |
+| 63 to 73 | Over 95% | 90 to 20 | 80; 20 | It compares 15 a second, once its host is prompt |
+
+A peer took 600 frames a second to serve 50 requests. Handshakes mattered only in the first three seconds. The tail of readiness was a few peers on the slowest machines, which stayed late, and so compared at the slow pace throughout.
+
+**The heal.** The 90 machines behind the cut filled their own cores *during* it, with 4,700 packets a second among themselves and 140 dials. The majority was idler than in calm.
+So the minority's callers met the heal already refusing, and they had 94% of the failures after it. The return took nine views in 7 s.
+
+**The cold start** had 88% of the main job's failures, and its worst second. In the first second 266 machines were full, and a peer sent 425 frames for a calm 170. It dialled less than once a second, so the cause is what lateness sets off, and not handshakes.
+The storm's p99 was that of the returned site's 19 machines, which were full again for eight seconds while they compared slots.
+
+**The slow machine.** We had guessed at a saturated gateway or site-mate. It was the client's own core. Each system call and packet cost that machine nearly three times as much, though it hashed as fast as others, and it was 35% busy before any load.
+Its native client refused up to 30% of its requests for as long as the load lasted, while its HTTP requests were served. Machines that lost half their core queued for 0.3 s, and refused nothing.
+
+**The surge** had no failing second here, and only that client refused anything. One client is 0.36% of the load, so three such machines make a second fail. That probably explains the earlier 8 s, whose records are gone.
+The simulator agrees. On 62 hosts a surge fails nothing. With three of them 2.5 times slower, one client refuses 1,530 requests, in the cold start and the surge's first seconds.
