@@ -140,6 +140,12 @@ impl Lobbies {
         }
     }
 
+    /// An operation that was offered before `then`.
+    pub fn pop_offered_before(&mut self, then: Time) -> Option<u64> {
+        let modest = || self.modest.pop_offered_before(then).inspect(|_| self.modest_waiting -= 1);
+        self.rest.pop_offered_before(then).or_else(modest)
+    }
+
     /// The next operation to refuse.
     pub fn pop_overdue(&mut self, now: Time) -> Option<u64> {
         let modest = || self.modest.pop_overdue(now).inspect(|_| self.modest_waiting -= 1);

@@ -1,71 +1,58 @@
-//! The limit on the requests that a caller sends beyond each operation's first.
+//! The limit on the requests that are likely to be futile, or to land together.
 
-use selvedge_types::spans::MEMORY;
 use selvedge_types::{Duration, RateLimit, Time};
 
-/// How many retries may be on their way at first.
-const RETRY_BURST: u32 = 256;
-/// One more is allowed this often.
-const REFILL: Duration = Duration::from_millis(5);
+/// So many may be sent before any is answered.
+const BURST: u32 = 64;
+/// One more is allowed this often, so that the end of a silence is found.
+const REFILL: Duration = Duration::from_millis(50);
 
 /// A hedge against a queue lengthens that queue, so it costs as much as this many retries.
 const HEDGE_COST: u32 = 8;
 
-/// The backlog may run ahead of its turns by one part in so many of an operation's time left. So the
-/// youngest go first, and those that could hardly end in time go last.
-const LEAD_PARTS: u32 = 8;
-
-/// Limits the requests that are repeated, or sent for operations that have waited long.
-///
-/// In an outage, operations pile up, and each would ask again and again. All of that would land on
-/// the peers as they come back. An operation that succeeds returns what it took, so a backlog drains
-/// as fast as the peers serve it, and futile requests stay few.
-#[derive(Clone, Debug, Default)]
-pub struct RetryBudget {
-    retries: RateLimit,
-    /// Counts the requests of the oldest operations, by how late the caller's host was for each.
-    backlog: RateLimit,
-    /// Until when an outage counts as having outlasted some operations.
-    outlasted_until: Time,
+/// How likely a request is to be served, from the likeliest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Prospect {
+    /// Its operation has yet to ask that peer in this view.
+    Untried,
+    /// It has done so this often.
+    Repeated(u8),
+    /// The peer is silent.
+    Trial,
 }
 
+/// Limits the requests that are repeated, go to a silent peer, or are for operations that have waited long.
+///
+/// In an outage, operations pile up, and all would land on the peers as they come back. Here only
+/// answers earn such requests, as in TCP's slow start. So a backlog goes faster while hosts are prompt,
+/// and slower once they are late, which leaves them time for new operations and their own recovery.
+#[derive(Clone, Debug, Default)]
+pub struct RetryBudget(RateLimit);
+
 impl RetryBudget {
-    /// Whether one more may be sent.
-    pub fn has_some(&self, now: Time) -> bool {
-        self.retries.debt(now) < REFILL * RETRY_BURST
+    /// From when one more with this `prospect` may be sent, if no operation succeeds. The doubtful
+    /// leave half, so that they never keep back a request which would be served.
+    pub fn allows_from(&self, prospect: Prospect) -> Time {
+        let share = if prospect == Prospect::Untried { BURST } else { BURST / 2 };
+        self.0.paid_until().before(REFILL * (share - 1))
     }
 
     /// Counts one.
     pub fn take(&mut self, now: Time) {
-        self.retries.charge(now, REFILL);
+        self.0.charge(now, REFILL);
     }
 
-    /// Takes a hedge against a queue, and says whether there was one. Those are not given back, and
-    /// leave half of the budget to retries.
+    /// Takes a hedge against a queue, and says whether there was one. Those are not given back.
     pub fn try_hedge(&mut self, now: Time) -> bool {
-        let has_one = self.retries.debt(now) < REFILL * RETRY_BURST / 2;
-        self.retries.charge(now, REFILL * HEDGE_COST * has_one.into());
+        let has_one = now >= self.allows_from(Prospect::Trial);
+        self.0.charge(now, REFILL * HEDGE_COST * has_one.into());
         has_one
     }
 
-    /// An operation has run out of time. So there may be ten seconds' worth of others behind it, which
-    /// busy hosts could serve only in place of new ones.
-    pub fn on_outlasted(&mut self, now: Time) {
-        self.outlasted_until = now + MEMORY;
-    }
-
-    /// Whether an operation of such a backlog, with so much time `left`, may send a request.
-    pub fn has_turn(&self, now: Time, left: Duration) -> bool {
-        self.backlog.debt(now) <= left / LEAD_PARTS
-    }
-
-    /// Counts that request, after which the backlog must `rest`.
-    pub fn take_turn(&mut self, now: Time, rest: Duration) {
-        self.backlog.charge(now, rest * (now < self.outlasted_until).into());
-    }
-
-    /// An operation that has `taken` so many has succeeded.
-    pub fn give_back(&mut self, taken: u8) {
-        self.retries.refund(REFILL * taken.into());
+    /// An operation that has `taken` so many has succeeded. If the fabric `has_room`, that earns half
+    /// a request more. If not, it returns half of them.
+    pub fn give_back(&mut self, taken: u8, has_room: bool) {
+        let taken = REFILL * taken.into();
+        self.0.refund(if has_room { taken + REFILL / 2 } else { taken / 2 });
     }
 }

@@ -49,9 +49,9 @@ impl CircuitBreaker {
         (2 * silence).clamp(Self::SHORTEST_OPEN, Self::LONGEST_OPEN).max(send_interval)
     }
 
-    /// Whether a trial is under way. Another request would only queue behind it.
-    pub fn is_open(&self, now: Time) -> bool {
-        now < self.open_until
+    /// Until when a trial is under way. Another request would only queue behind it.
+    pub fn open_until(&self) -> Time {
+        self.open_until
     }
 
     /// Whether the link has failed, and the peer has not answered since.

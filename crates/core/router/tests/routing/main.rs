@@ -12,4 +12,5 @@ mod hosts;
 mod impostors;
 mod kept;
 mod overload;
+mod recovery;
 mod roles;

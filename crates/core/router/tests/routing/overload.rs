@@ -2,14 +2,12 @@
 
 use crate::caller::Caller;
 use crate::roles::call;
-use selvedge_net::Paths;
 use selvedge_router::Tuning;
-use selvedge_types::net::{Access, Frame, LONGEST_SEND_INTERVAL, LinkEvent};
+use selvedge_types::net::{LONGEST_SEND_INTERVAL, LinkEvent};
 use selvedge_types::op_id::Patron;
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::{Refusal, Request, RequestKind, Response};
-use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, PeerId};
-use selvedge_view::Edit;
+use selvedge_types::request::{Refusal, RequestKind, Response};
+use selvedge_types::{Bytes, Duration, Generation, Hash, OpId, PeerId};
 
 impl Caller {
     /// Has a burst of calls answered at once, which opens the window to at least `size`.
@@ -85,33 +83,6 @@ fn operations_that_wait_for_a_view_take_no_place_in_the_window() {
     caller.sent::<1>();
 }
 
-/// How many calls are sent as an outage ends, by a caller that has made 20 a second and whose host
-/// is `delay_ms` late.
-fn sent_after_an_outage(seconds: usize, delay_ms: u16) -> usize {
-    let mut caller = in_an_outage();
-    for _ in 0..20 * seconds {
-        caller.submit(call());
-        caller.wait(50);
-    }
-    caller.act(|router, cx| {
-        let mut paths = Paths::new(cx.rng, None, None, 1);
-        cx.sender.delay_ms = delay_ms;
-        let frame = Frame::new(cx.sender, &Request::new(OpId(0), RequestKind::Ping), Bytes::new());
-        paths.note_delays(cx, &frame.open().unwrap(), Access::Peer);
-        router.advise(cx, &mut paths);
-    });
-    let up = |peer| Edit::Up { peer: PeerId(peer), incarnation: Incarnation(1) };
-    caller.edit(vec![up(1), up(2)]);
-    caller.drain().len()
-}
-
-#[test]
-fn a_late_host_lets_the_backlog_of_a_long_outage_out_by_turns() {
-    assert!((60..70).contains(&sent_after_an_outage(12, 50)), "the last three seconds' go at once");
-    assert!(sent_after_an_outage(12, 0) >= 199, "a prompt host sends all");
-    assert_eq!(sent_after_an_outage(8, 50), 160, "all may still be served in time");
-}
-
 /// The failures of 20 operations in turn, at peers that refuse nearly everything, `late_ms` late.
 fn among_starved_peers(operation: &Operation, served: &Response, late_ms: u64) -> Vec<Failure> {
     let threshold = u16::MAX - 255;
@@ -171,7 +142,7 @@ fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
     (0..3000).for_each(|number| caller.submit(put(number)));
     assert_eq!(caller.drain().len(), 9000);
     caller.wait(4000);
-    assert!((256..256 + 4000 / 5).contains(&caller.drain().len()));
+    assert!((32..32 + 4000 / 50).contains(&caller.drain().len()));
 
     let mut done = 0;
     for _ in 0..400 {

@@ -33,7 +33,7 @@ fn a_call_goes_to_the_new_owner_with_the_view_that_names_it() {
     caller.submit(call());
     let [first] = caller.sent();
     caller.wait(400);
-    assert!(caller.router.is_waiting_for_view(caller.now));
+    assert!(caller.router.is_waiting_for_view());
     caller.mark_down(first.to);
     let [second] = caller.sent();
     assert_ne!(second.to, first.to);

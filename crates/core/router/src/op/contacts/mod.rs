@@ -28,7 +28,7 @@ const MOVING_ATTEMPTS: u8 = 32;
 const LONGEST_BREAK: Duration = Duration::from_secs(2);
 
 /// An operation that is older is part of a backlog, and all its requests need the retry budget.
-const FRESH: Duration = Duration::from_secs(1);
+pub(crate) const FRESH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Heard {
@@ -249,6 +249,11 @@ impl Contacts {
     pub fn sent(&self, peer: PeerId, op: OpId) -> Option<Time> {
         let contact = self.of(peer).filter(|contact| contact.attempt == attempt_of(op))?;
         (contact.is_timed && contact.attempt < LAST_ATTEMPT).then_some(contact.sent)
+    }
+
+    /// When `peer` was last asked.
+    pub fn last_asked(&self, peer: PeerId) -> Option<Time> {
+        self.of(peer).map(|contact| contact.sent)
     }
 
     /// Gives up waiting for the peers in the sorted list `broken`. Returns whether there were any.

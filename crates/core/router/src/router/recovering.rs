@@ -1,0 +1,56 @@
+//! After a silence, a caller starts again as TCP does: it sends only as answers come, the newest first.
+//!
+//! New operations pass a [cold](selvedge_load::window::Window::start_cold) window. What that has no room
+//! for joins the backlog, which the [retry budget](selvedge_flow::throttle::RetryBudget) lets out.
+//! `journal/decisions/network/starting-again.md` has the arguments.
+
+use super::Router;
+use crate::op::{FRESH, Standing, Task};
+use alloc::vec::Vec;
+use selvedge_types::{Cx, Duration, PeerId};
+
+/// By this time after a request, even an owner that is still at work has been asked again and has said so.
+const SILENCE: Duration = Duration::from_millis(1500);
+
+impl Router {
+    /// Sends little until answers come. In a small fabric, nothing that callers send could swamp it.
+    pub(super) fn start_again(&mut self, cx: &mut Cx) {
+        if self.view.as_ref().is_some_and(|it| it.roster_len() > cx.probe.scale.patient) {
+            cx.mark("router-starts-again");
+            self.window.start_cold(cx.now);
+        }
+    }
+
+    /// Starts again if no peer answers, and moves what a cold window has passed over to the backlog.
+    /// It is no sign of an overload, and must not make what follows late.
+    pub(super) fn recover(&mut self, cx: &mut Cx) {
+        if cx.now - self.unanswered_since > SILENCE {
+            self.unanswered_since = cx.now;
+            self.start_again(cx);
+        }
+        while self.window.is_cold(cx.now)
+            && let Some(id) = self.lobby.pop_offered_before(cx.now.before(FRESH))
+        {
+            if let Some(op) = self.ops.get_mut(&id) {
+                op.standing = Standing::Moving;
+                self.window.on_withdrawn();
+                self.step(cx, id, Task::drive);
+            }
+        }
+    }
+
+    /// Gives a pass to the first `most` of the operations that wait for a word from `peer`.
+    pub(super) fn wake_waiters(&mut self, cx: &mut Cx, peer: PeerId, most: usize) {
+        let waiting: Vec<_> = self.waiters.for_word(peer).take(most).collect();
+        waiting.into_iter().for_each(|id| self.step(cx, id, Task::drive));
+    }
+
+    /// Gives a pass to those that wait for the retry budget, while it lasts.
+    pub(super) fn serve_backlog(&mut self, cx: &mut Cx) {
+        while let Some((id, prospect)) = self.waiters.next_for_budget()
+            && cx.now >= self.retry_budget.allows_from(prospect)
+        {
+            self.step(cx, id, Task::drive);
+        }
+    }
+}
