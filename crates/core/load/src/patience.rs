@@ -65,10 +65,14 @@ impl Patience {
     }
 
     /// Peers have gone or come back, which explains the backlog so far, unless that keeps happening.
-    pub fn forgive(&mut self) {
+    /// If they `are_back`, so may be the room for what is being refused, and the shortage begins anew.
+    pub fn forgive(&mut self, now: Time, are_back: bool) {
         if self.forgiven < MOST_FORGIVEN {
-            self.forgiven += core::mem::take(&mut self.standing);
+            self.forgiven += core::mem::take(&mut self.standing) * (!self.is_spent(now)).into();
             (self.excess, self.lasted) = (0, Duration::ZERO);
+            if are_back && self.is_spent(now) {
+                (self.spent_until, self.forgiven) = (now, self.forgiven + STANDS_FOR);
+            }
         }
     }
 

@@ -139,6 +139,23 @@ fn a_shortage_that_passes_refuses_nothing() {
 }
 
 #[test]
+fn refusals_end_when_peers_come_back_but_not_when_they_go_nor_again_and_again() {
+    let refused_after = |are_back, times| {
+        let mut plant = Plant::default();
+        plant.run(2, [500; 2]);
+        plant.run(20, [1500; 2]);
+        let forgive = |_| {
+            let now = Time(plant.now_ms * 1_000_000);
+            plant.callers.iter_mut().for_each(|it| it.lobby.forgive(now, are_back));
+            plant.run(2, [1500; 2])[0].refused
+        };
+        (0..times).map(forgive).last().unwrap()
+    };
+    assert_eq!(refused_after(true, 1), 0);
+    assert!(refused_after(false, 1) > 800 && refused_after(true, 10) > 800);
+}
+
+#[test]
 fn one_slow_peer_does_not_keep_the_window_closed_after_an_overload() {
     let mut plant = Plant { delay_ms: 20, ..Plant::default() };
     plant.run(2, [500; 2]);
@@ -202,6 +219,21 @@ fn a_caller_on_a_robbed_host_is_not_refused_what_the_fabric_can_serve() {
         (plant.extra_ms, plant.own_delay_ms) = (extra_ms, extra_ms / 4);
         let [a, _] = plant.run(60, [300; 2]);
         assert!(a.refused <= most_refused && a.served + a.refused > 17_500, "{extra_ms} ms: {a:?}");
+    }
+}
+
+#[test]
+fn a_caller_whose_own_host_stalls_by_fits_is_not_refused() {
+    for fits in
+        [[300, 1100, 500, 900, 200], [600, 150, 1000, 400, 700], [900, 1200, 600, 300, 1000]]
+    {
+        let (mut plant, mut refused) = (Plant { delay_ms: 3, ..Plant::default() }, 0);
+        plant.run(2, [170; 2]);
+        for (second, extra_ms) in fits.repeat(8).into_iter().enumerate() {
+            (plant.extra_ms, plant.own_delay_ms) = (extra_ms, extra_ms / 8);
+            refused += plant.run(1, [if second < 20 { 170 } else { 265 }; 2])[0].refused;
+        }
+        assert_eq!(refused, 0, "{fits:?}");
     }
 }
 
