@@ -162,7 +162,9 @@ impl Run<'_, '_> {
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
         let awaits_next_part = self.contacts.is_advancing() && self.progress(peer).is_some();
         let is_first = self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1);
-        if awaits_next_part || is_first || self.crowded_out(peer).is_some() {
+        // A line needs the time that it needs, but a wait for busy hosts counts as any other does.
+        let awaits_line = !self.waits_for_hosts && (is_first || self.crowded_out(peer).is_some());
+        if awaits_next_part || awaits_line {
             self.contacts.wait_in_queue(now, moved);
         }
         false
