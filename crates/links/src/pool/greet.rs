@@ -255,3 +255,62 @@ impl Links {
         self.routes.insert(endpoint, new);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::link::Socket;
+    use super::*;
+    use crate::{Authority, Limits};
+    use nix::sys::socket::getsockopt;
+    use nix::{getsockopt_impl, libc, sockopt_impl};
+    use selvedge_types::net::{Frame, Lane, Outgoing};
+    use std::task::Poll;
+
+    // `tcp_info`, as far as its counts of the segments that went out and came in.
+    sockopt_impl!(Segments, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 36]);
+
+    /// The packets of a dial, a question and its answer, both ways.
+    async fn packets_of_a_new_link() -> u32 {
+        let authority = Authority::generate().unwrap();
+        let [(mut asker, _), (mut answerer, to)] = ["a", "b"].map(|name| {
+            let listener = crate::listen(([127, 0, 0, 1], 0).into()).unwrap();
+            let (address, own) = (listener.local_addr().unwrap(), authority.issue(name).unwrap());
+            let links = Links::of_peer(&own, name.into(), address, listener, Limits::default());
+            (links.unwrap(), Endpoint::Peer(address))
+        });
+        let frame = Frame { head: "head".into(), body: "body".into() };
+        asker.send(Outgoing { to, lane: Lane::Control, frame });
+        let mut answers = Vec::new();
+        while answers.is_empty() {
+            std::future::poll_fn(|cx| {
+                let mut questions = Vec::new();
+                answerer.poll(cx, &mut questions);
+                for question in questions {
+                    let Arrival::Frame { from, frame, .. } = question else { panic!() };
+                    answerer.send(Outgoing { to: from, lane: Lane::Control, frame });
+                }
+                answerer.flush();
+                asker.poll(cx, &mut answers);
+                asker.flush();
+                Poll::Ready(())
+            })
+            .await;
+            tokio::task::yield_now().await;
+        }
+        let Some((_, link)) = asker.links.drain().next() else { panic!() };
+        let Socket::Open(stream) = link.socket else { panic!() };
+        let [.., sent, received] = getsockopt(&stream.into_socket().unwrap(), Segments).unwrap();
+        sent + received
+    }
+
+    /// Three are TCP's handshake and two TLS's. The question, its answer and one acknowledgement follow.
+    #[tokio::test]
+    async fn a_new_link_and_its_first_answer_take_eight_packets() {
+        // A process that is kept waiting has its kernel acknowledge for it.
+        let mut fewest = u32::MAX;
+        for _ in 0..50 {
+            fewest = fewest.min(packets_of_a_new_link().await);
+        }
+        assert_eq!(fewest, 8);
+    }
+}
