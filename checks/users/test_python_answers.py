@@ -84,6 +84,21 @@ def test_forks_get_their_own_answers(fabric: Fabric) -> None:
     assert [fork.exitcode for fork in forks] == [0] * 4
 
 
+@pytest.mark.parametrize(("headers", "expected"), [({}, 5), ({"Selvedge-Late": "400"}, 1)])
+def test_a_client_leaves_a_gateway_that_is_late(
+    fabric: Fabric, headers: dict[str, str], expected: int
+) -> None:
+    name, asked = Client.local(fabric.folder).put(b"a map"), []
+
+    def answer(path: str) -> Answer:
+        asked.append(path)
+        return 200, headers, b"a map"
+
+    with proxy(answer, fabric) as client:
+        assert [client.get(name) for _ in range(5)] == [b"a map"] * 5
+    assert len(asked) == expected
+
+
 def test_chunks_are_checked_against_their_hash() -> None:
     with proxy(lambda _: (200, {}, b'{"hash": "00"}')) as client:
         with pytest.raises(SelvedgeError, match="have the hash"):

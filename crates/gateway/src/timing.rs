@@ -1,4 +1,5 @@
-//! Says where a slow request has waited, in `Server-Timing` and in its peer's list.
+//! Says where a slow request has waited, in `Server-Timing` and in its peer's list. `Selvedge-Late`
+//! tells its client that another gateway may do better.
 //!
 //! A quick one pays for three readings of the clock.
 
@@ -69,10 +70,16 @@ impl Timing {
                 ..Default::default()
             };
             let patron = crate::patron::current();
-            let cause = gateway.peer.visit(move |it| it.note_slow(patron, self.began, slow)).await;
+            let noted = gateway
+                .peer
+                .visit(move |it| (it.note_slow(patron, self.began, slow), it.peer().lateness()));
+            let (cause, lateness) = noted.await.unwrap_or_default();
+            if let Some(delay) = lateness {
+                reply.headers_mut().insert("selvedge-late", (delay.as_millis() as u64).into());
+            }
             // A cause names peers, which is not for strangers. S3's signatures are not checked.
             let is_known = self.has_token && !is_s3 && status != StatusCode::UNAUTHORIZED;
-            if let Some(cause) = cause.flatten().filter(|_| is_known) {
+            if let Some(cause) = cause.filter(|_| is_known) {
                 let plain =
                     cause.replace(|it: char| !matches!(it, ' '..='~') || "\"\\".contains(it), "?");
                 text += &format!(";desc=\"{plain:.400}\"");

@@ -44,7 +44,7 @@ class Blocks(Protocol):
 
 
 class Transport:
-    """Connections to some gateways. It keeps to one for as long as that answers."""
+    """Connections to some gateways. It keeps to one while that answers, and is not late."""
 
     def __init__(
         self, peers: Sequence[str], token: str, ca_file: str | None, timeout: float, patience: float
@@ -140,6 +140,8 @@ class Transport:
                         response = send(
                             method, peer + (path() if callable(path) else path), body=_blocks(body)
                         )
+                if "Selvedge-Late" in response.headers:
+                    self._current = turn + 1
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return read(response)
                 if only_reads and response.status < HTTPStatus.BAD_REQUEST:

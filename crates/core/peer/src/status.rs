@@ -288,6 +288,11 @@ impl Peer {
         self.state.data_plane.iter().flat_map(|it| it.owners.runaways().all())
     }
 
+    /// How long frames wait on this machine, if that makes it late.
+    pub fn lateness(&self) -> Option<selvedge_types::Duration> {
+        self.sender.is_late().then(|| self.sender.delay())
+    }
+
     /// Lists a request of the gateway's client `patron` that has just ended, and gives its cause.
     pub fn note_slow(
         &mut self,

@@ -14,6 +14,7 @@ mod lifecycle;
 mod public;
 mod shares;
 mod stalled;
+mod starved;
 mod undated;
 mod watches;
 
