@@ -163,6 +163,10 @@ impl SiteLoad {
         let (causes, mut cause) = (&mut self.record.causes, failure.to_string());
         // The peers that are named at its end would make each request a cause of its own.
         cause.truncate(cause.find(" (").unwrap_or(cause.len()));
+        // So would the one that gave it.
+        if let Some((before, after)) = cause.split_once("peer-") {
+            cause = format!("{before}a peer{}", after.trim_start_matches(char::is_numeric));
+        }
         let has_room = causes.len() < MOST_CAUSES || causes.contains_key(&cause);
         *causes.entry(if has_room { cause } else { "other causes".into() }).or_default() += 1;
         if matches!(failure, Failure::Unknown(_)) { End::Unknown } else { End::Refused }
