@@ -12,6 +12,6 @@ An independent test of that mend found that a stamped call, or a declaration of 
 
 **Not chosen.** Counting the sleep by the wall clock mends only a suspend. Confirming beside the basis would cost no time, but misses a freeze before the basis is asked for again.
 
-**The cost.** Each stamped change of a dataset waits for one confirmation of the view.
+**The cost.** Each stamped change of a dataset waited for one confirmation of the view, which [slowed commits twentyfold](../datasets/commits-waited-for-confirmations.md). Now few do.
 
 **The test.** `checks/users/test_frozen.py`. Its first form had the request wait in the socket of a stopped peer, and passed without the mend, since the view arrived first. Now the body follows the peer's return.

@@ -6,7 +6,9 @@ use crate::Gateway;
 use crate::auth::Granted;
 use crate::connections::{Connection, lock};
 use crate::error::Error;
+use crate::readings::Readings;
 use selvedge_dataset::{Basis, Datasets, Fabric, OUTDATED, Result};
+use selvedge_role::Call;
 use selvedge_types::operation::{Failure, Operation, Outcome, RoleError};
 use selvedge_types::{Duration, Hash};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -21,6 +23,7 @@ const SILENCE: Duration = Duration::from_secs(9);
 pub struct OnBehalf {
     peer: Peer,
     given: Given,
+    readings: Arc<Readings>,
     is_closing: Arc<AtomicBool>,
     /// Whether the fabric has been silent while the gateway closes. The other peers may have stopped.
     has_given_up: Arc<AtomicBool>,
@@ -59,6 +62,7 @@ pub async fn for_draft(
     Ok(Datasets(OnBehalf {
         peer,
         given,
+        readings: gateway.readings.clone(),
         is_closing: gateway.is_closing.clone(),
         has_given_up: Arc::default(),
         named: None,
@@ -78,7 +82,10 @@ impl Fabric for OnBehalf {
             .upload
             .as_ref()
             .filter(|_| matches!(operation, Operation::Put { .. } | Operation::PutPinned { .. }));
-        let is_basis = matches!(&operation, Operation::Query(it) if it.method == "basis");
+        let catalog = match &operation {
+            Operation::Query(it) if it.method == "basis" => Some(it.role.clone()),
+            _ => None,
+        };
         let (began, outcome) = (Instant::now(), self.peer.execute(operation));
         let outcome = match storer {
             Some(on) => on.storing(outcome).await,
@@ -87,9 +94,12 @@ impl Fabric for OnBehalf {
         if outcome.is_err() && began.elapsed() >= SILENCE && self.is_closing.load(Relaxed) {
             self.has_given_up.store(true, Relaxed);
         }
-        if is_basis && outcome.is_ok() {
+        if let Some(catalog) = catalog
+            && let Ok(basis) = Call::decode_outcome(outcome.clone())
+        {
             // The catalog counts the time from its basis on, and this peer that before.
-            self.given.confirm(&self.peer.handle).await?;
+            let Self { given, peer, readings, .. } = self;
+            given.confirm_basis(&peer.handle, readings, catalog, (began, basis)).await?;
         }
         outcome
     }

@@ -8,13 +8,15 @@
 use super::Answer;
 use crate::connections::Connection;
 use crate::error::Error;
+use crate::readings::{Reading, Readings};
 use crate::{Gateway, reply};
 use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue};
 use hyper::{StatusCode, http::request::Parts};
+use selvedge_dataset::Basis;
 use selvedge_live::PeerHandle;
 use selvedge_types::dating::Stamp;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
-use selvedge_types::{Duration, Incarnation, SmolStr, Time};
+use selvedge_types::{Duration, Incarnation, RoleId, SmolStr, Time};
 use serde_json::json;
 use std::{pin::pin, time::Instant};
 
@@ -81,6 +83,22 @@ impl Given {
             self.check_clock(peer).await?;
         }
         Ok(())
+    }
+
+    /// The same, just after a catalog has given a `basis`. Its clock can often tell instead.
+    pub async fn confirm_basis(
+        self,
+        peer: &PeerHandle,
+        readings: &Readings,
+        catalog: RoleId,
+        (asked, basis): (Instant, Basis),
+    ) -> Result<(), Failure> {
+        let Some(clock) = self.clock else { return Ok(()) };
+        let reading = Reading { basis, asked, came: Instant::now(), clock };
+        if readings.vouch_for(&catalog, &reading) {
+            return self.check_clock(peer).await;
+        }
+        self.confirm(peer).await.map(|()| readings.note_confirmed(catalog, reading))
     }
 
     /// The same for a standstill that the peer has heard of already.
