@@ -88,10 +88,7 @@ def test_s3cmd_takes_no_tag_for_an_md5(fabric: Fabric, endpoint: str) -> None:
     assert b"MD5" not in first.stderr and b"download" not in second.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_s3cmd_keeps_a_changed_file_of_the_same_size(
-    fabric: Fabric, endpoint: str
-) -> None:
+def test_s3cmd_replaces_a_changed_file_of_the_same_size(fabric: Fabric, endpoint: str) -> None:
     for data in [b"one", b"two"]:
         number = Client.local(fabric.folder).datasets.publish("obs", {"f": data})
         subprocess.run([*s3cmd(fabric), "sync", f"s3://obs/{number}/", "copy/"], check=True)

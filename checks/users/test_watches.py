@@ -184,10 +184,11 @@ def test_only_a_page_of_an_allowed_origin_calls_roles(
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_a_watch_leaves_out_versions_that_are_retired_at_once(fabric: Fabric) -> None:
+def test_a_watch_names_the_versions_that_it_has_missed(fabric: Fabric) -> None:
     datasets = client(fabric).datasets
     for number in range(3):
         datasets.publish("obs", {"f": bytes([number])}, keep=1)
     with closing(datasets.watch("obs", after=1)) as watch:
-        assert next(watch)["version"] == 2
+        assert {"version": 3, "missed": [2, 2]}.items() <= next(watch).items()
+        datasets.publish("obs", {"f": b"next"}, keep=1)
+        assert "missed" not in next(watch)

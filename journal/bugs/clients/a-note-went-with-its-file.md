@@ -13,8 +13,8 @@ An independent test of the clients and connectors found these.
 **A wrong guess.** A note of another path seemed proof of an edit. But a fetch of one folder into its place in a larger copy makes such notes too. So that file counts as unknown: it is replaced if a kept version has it, and otherwise moved to `.selvedge-replaced`.
 Notes of earlier releases have no mark. They were believed at first, which [kept the fault](../../reviews/access-and-clients-were-tried.md) in every older copy, and now count as unknown too. A fetch renews those of the files that stay.
 
-**Still open.** `s3cmd sync` keeps a changed file of the same size, since it compares only sizes when a tag is no MD5. Amazon's tags are that only for uploads in parts.
-A true MD5 would have to be stored with each file, and a false one makes other tools report damage.
+**Mended later.** `s3cmd sync` kept a changed file of the same size, since it compares only sizes when a tag is no MD5. Amazon's tags are that only for uploads in parts.
+A true MD5 would have to be stored with each file, and a false one makes other tools report damage. But s3cmd asks for the head of each such object, and takes an MD5 from its own header there. So the gateway reads the file for a `HEAD` that names no agent, two at a time. Beyond 256 MiB it gives a sum that matches nothing, and each run downloads that file. The test is `test_s3cmd_replaces_a_changed_file_of_the_same_size`.
 
 **Tests.** The last in `test_fetching_folders.py`, `test_fsspec.py` and `test_python_datasets.py`, and the last two in `test_single_files.py`.
 

@@ -141,6 +141,15 @@ struct Versions {
     number: Option<u64>,
 }
 
+#[derive(serde::Serialize)]
+struct Sent<'a> {
+    #[serde(flatten)]
+    version: Described<'a, Version>,
+    /// The first and the last of the numbers since the last event's, whose versions are no longer kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    missed: Option<[u64; 2]>,
+}
+
 impl Subject for Versions {
     async fn read(&mut self, room: &mut Room) -> Result<Vec<u8>, Error> {
         let Versions { datasets, name, .. } = &*self;
@@ -155,11 +164,15 @@ impl Subject for Versions {
         };
         // What came since may have come after the dataset was made private.
         new.retain(|it| it.number <= latest.number);
-        let json = |it: &Version| serde_json::to_vec(&Described(it)).expect("it is plain data");
-        let events = new.iter().flat_map(|it| event(format_args!("id: {}", it.number), &json(it)));
-        let events = Vec::from_iter(events);
+        let (mut events, mut had) = (Vec::new(), self.number);
+        for version in &new {
+            let (number, missed) = (version.number, had.replace(version.number));
+            let missed = missed.filter(|&it| it + 1 < number).map(|it| [it + 1, number - 1]);
+            let json = serde_json::to_vec(&Sent { version: Described(version), missed });
+            events.extend(event(format_args!("id: {number}"), &json.expect("it is plain data")));
+        }
         room.fit(events.len())?;
-        self.number = new.last().map(|it| it.number).or(self.number);
+        self.number = had;
         Ok(events)
     }
 }

@@ -6,6 +6,7 @@
 mod buckets;
 mod keys;
 mod objects;
+mod s3cmd;
 mod service;
 mod signatures;
 

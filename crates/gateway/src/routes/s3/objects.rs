@@ -70,6 +70,7 @@ pub async fn get(
     }
     let reply = file::reply(datasets, head, &dataset, &entry, &file, Rules::S3).await;
     let mut reply = reply.map_err(failed)?;
+    Box::pin(super::s3cmd::add_sum(datasets, head, &file, &mut reply)).await.map_err(failed)?;
     if part.is_some() {
         as_only_part(&mut reply, file.bytes());
     }
