@@ -7,7 +7,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from selvedge_client import Client
+from selvedge_client import Client, RequestError
 
 from .conftest import Fabric
 from .test_python_datasets import describe, post
@@ -67,3 +67,16 @@ def test_an_entry_that_others_read_otherwise_is_refused(
     info.type, info.size, info.pax_headers = kind, 512, records
     empty_files = tarfile.TarInfo("first-hidden").tobuf() + tarfile.TarInfo("last").tobuf()
     assert post(fabric, info.tobuf() + empty_files + bytes(1024)).status == 400
+
+
+@pytest.mark.parametrize("name", ["fabric/write.toml", "fabric.json"])
+def test_credentials_are_refused_in_an_archive_and_in_a_mapping(fabric: Fabric, name: str) -> None:
+    data, path = (fabric.folder / name).read_bytes(), "a/" + name.replace(".toml", ".cred")
+    info = tarfile.TarInfo(path)
+    info.size = len(data)
+    with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+        tar.addfile(info, io.BytesIO(data))
+    answer = post(fabric, archive.getvalue())
+    assert answer.status == 400 and b"a fabric's credentials" in answer.data
+    with pytest.raises(RequestError, match="a fabric's credentials"):
+        Client.local(fabric.folder).datasets.publish("obs", {path: data})

@@ -205,3 +205,37 @@ def test_a_file_with_a_lost_chunk_is_fetched_again_after_sync(fabric: Fabric, or
     assert get(fabric, "rots")[0] == 503
     ask(fabric, "mirror", "sync", "obs")
     assert all(get(fabric, it) == (200, origin.files[it]) for it in ["000", "rots"])
+
+
+@pytest.mark.parametrize("every", ["1s", "1h"])
+def test_a_new_read_joins_no_fetch_of_a_replaced_file(
+    fabric: Fabric, origin: Slow, every: str
+) -> None:
+    add(fabric, origin.url, "--max-size=1GB", "--public", f"--every={every}")
+    for data in [origin.files["large"], origin.files["large"], random.randbytes(6_000_000)]:
+        origin.files["large"] = data
+        if every == "1s":
+            time.sleep(1.1)
+        else:
+            ask(fabric, "mirror", "sync", "obs")
+        assert get(fabric, "large", Range="bytes=0-99") == (206, data[:100])
+    assert origin.reads["large"] == 2
+
+
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_a_file_that_was_published_by_hand_is_no_copy_of_the_origins(
+    fabric: Fabric, origin: Slow, is_whole: bool
+) -> None:
+    origin.files, origin.hook = {"000": b"0", "001": b"1", "002": b"2"}, lambda _: False
+    if is_whole:
+        ask(fabric, "mirror", "add", "obs", origin.url, "--public")
+        ask(fabric, "mirror", "sync", "obs")
+    add(fabric, origin.url)
+    assert get(fabric, "000") == (200, b"0")
+    ask(fabric, "mirror", "sync", "obs")
+    Client.local(fabric.folder).datasets.publish("obs", dict.fromkeys(origin.files, b"by hand"))
+    origin.hook = lambda it: it.answer(500)
+    assert [get(fabric, it)[0] for it in ["000", "001"]] == [502, 502]
+    # The latest version is the mirror's after this.
+    ask(fabric, "mirror", "sync", "obs")
+    assert [get(fabric, it)[0] for it in origin.files] == [502] * 3

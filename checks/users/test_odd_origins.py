@@ -11,16 +11,18 @@ from urllib.parse import urlsplit
 import pytest
 
 from .conftest import Fabric
+from .test_misses import add, get
 from .test_origins import ask, mirrored, run, write
 
 Answer = tuple[int, dict[str, str], bytes]
 
 HTML = {"Content-Type": "text/html"}
+NOTICE = b"<html><h1>Back soon</h1></html>"
 TEMPLATE = b"<!DOCTYPE html><html>{{ body }}</html>"
 
 
 class Site(ThreadingHTTPServer):
-    """Has an answer for each path, with its query or without."""
+    """Has an answer for each path, with its query or without, or for `*`."""
 
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
@@ -32,7 +34,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         answers = self.server.answers
-        found = answers.get(self.path) or answers.get(urlsplit(self.path).path)
+        found = answers.get(self.path) or answers.get(urlsplit(self.path).path) or answers.get("*")
         status, headers, body = found or (404, {}, b"")
         self.send_response(status)
         for name, value in (headers | {"Content-Length": str(len(body))}).items():
@@ -136,8 +138,56 @@ def test_a_body_must_fit_its_buckets_listing_or_be_newer(fabric: Fabric, site: S
     assert mirrored(fabric) == {"a": b"333"}
 
 
+def test_a_stored_page_is_told_from_a_notice(fabric: Fabric, site: Site) -> None:
+    tree = {"a.jinja": TEMPLATE, "README": TEMPLATE, "chunk": b"data"}
+    good = {"/": page(*tree)} | {f"/{it}": file(tree[it], HTML) for it in tree}
+    site.answers = dict(good)
+    assert follow(fabric, site.url) == tree
+    made, stored = (200, HTML, NOTICE), file(NOTICE, HTML)
+    cases = [
+        {"/chunk": made},
+        {"/chunk": stored},
+        {"/a.jinja": made},
+        {"/a.jinja": stored, "*": stored},
+        {"/": page(*tree, "new"), "/new": made},
+        {"/": page(*tree, "new"), "*": stored},
+        {"/": page(*tree, "7"), "/7": stored},
+        {"/": page(*tree, "b.grib"), "/b.grib": stored},
+    ]
+    for case in cases:
+        site.answers = good | case
+        assert "a web page comes in its place" in run(fabric, "mirror", "sync", "obs").stderr, case
+        assert mirrored(fabric) == tree
+    ask(fabric, "mirror", "sync", "obs", "--allow-shrink")
+    site.answers["/b.grib"] = file(TEMPLATE, HTML)
+    ask(fabric, "mirror", "sync", "obs")
+    assert mirrored(fabric) == tree | {"b.grib": TEMPLATE}
+
+
+def test_a_miss_keeps_no_notice(fabric: Fabric, site: Site) -> None:
+    site.answers = {"/chunk": file(b"data"), "/a.jinja": file(TEMPLATE, HTML)}
+    add(fabric, site.url)
+    assert [get(fabric, it) for it in ["chunk", "a.jinja"]] == [(200, b"data"), (200, TEMPLATE)]
+    site.answers = {"/chunk": file(NOTICE, HTML), "/new": (200, HTML, NOTICE)}
+    ask(fabric, "mirror", "sync", "obs")
+    assert get(fabric, "chunk") == (200, b"data") and get(fabric, "new")[0] == 502
+
+
+def test_pages_that_no_rel_marks_are_found(fabric: Fabric, site: Site) -> None:
+    site.answers = {f"/{it}": file(b"1") for it in ["a", "b", "c", "d", "next"]} | {
+        "/": page("a", "?pg=2", "?zip=1", "?year=1", more='<a href="next">next</a>'),
+        "/?pg=2": page("b", more='<a href="?at=b"><b>Next &raquo;</b></a>'),
+        "/?at=b": page("c", more='<a href="?at=c">&gt;&gt;</a>'),
+        "/?at=c": page("d"),
+        "/?zip=1": file(b"PK"),
+        "/?year=1": page("a", "?year=2"),
+        "/?year=2": (500, {}, b""),
+    }
+    assert follow(fabric, site.url).keys() == {"a", "b", "c", "d", "next"}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_html_under_a_datas_name_stops_a_mirror(fabric: Fabric, site: Site) -> None:
-    site.answers = {"/": page("a.jinja"), "/a.jinja": file(TEMPLATE, HTML)}
-    ask(fabric, "mirror", "add", "obs", site.url)
-    assert "a web page comes in its place" not in run(fabric, "mirror", "sync", "obs").stderr
+def test_known_issue_a_stored_notice_for_one_new_name_is_kept(fabric: Fabric, site: Site) -> None:
+    site.answers = {"/README": file(NOTICE, HTML)}
+    add(fabric, site.url)
+    assert get(fabric, "README") != (200, NOTICE)

@@ -8,7 +8,7 @@ use reqwest::header::{
     HeaderMap, HeaderName, IF_RANGE, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
 };
 use reqwest::{Method, Response, StatusCode, Version};
-use selvedge_mirror::{Body, Fault, Validator};
+use selvedge_mirror::{Body, Fault, PageName, Validator, begins_as_page};
 use selvedge_types::Bytes;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use url::Url;
@@ -117,7 +117,14 @@ impl Answer {
                 && self.items(ACCEPT_RANGES).any(|it| it == "bytes")
                 && (modified.is_some()
                     || self.header(ETAG).is_some_and(|it| !it.starts_with("W/"))),
+            page: None,
         }
+    }
+
+    /// The same, as that of the file that was `asked` for.
+    pub fn validator_of(&self, asked: &Url) -> Validator {
+        let page = (self.is_html() && !is_page(asked)).then(|| page_name(asked));
+        Validator { page, ..self.validator() }
     }
 
     /// Refuses a body that is compressed, unless the name that was `asked` for says so too.
@@ -145,14 +152,13 @@ impl Answer {
     /// The bytes of the file that was `asked` for, but for the `first`. They end with a fault if they are known to be cut short.
     pub fn body(self, requests: &Requests, asked: Url, first: u64) -> Result<Body, Fault> {
         self.check_coding(&asked)?;
-        let validator = self.validator();
+        let validator = self.validator_of(&asked);
         // A weak tag may not be given, and a date is strong only once its second is over.
         let tag = self.header(ETAG).filter(|it| !it.starts_with("W/"));
         let proof = tag.or(self.header(LAST_MODIFIED).filter(|_| !validator.is_fresh));
         let download = Download {
             requests: requests.clone(),
             proof: proof.map(String::from),
-            may_be_page: self.is_html() && is_data(&asked),
             takes_ranges: proof.is_some() && validator.may_resume,
             answer: (first == 0).then_some(self),
             is_begun: first == 0,
@@ -185,19 +191,29 @@ impl Answer {
     }
 }
 
-/// Whether a name has an ending, which is neither a web page's nor that of a program that makes one.
-pub fn is_data(url: &Url) -> bool {
+/// Whether a name is a web page's, or that of a program that makes one.
+fn is_page(url: &Url) -> bool {
     const PAGES: [&str; 11] =
         ["xht", "php", "asp", "aspx", "ashx", "jsp", "do", "action", "pl", "cgi", "cfm"];
-    let is_page = String::from_utf8_lossy(&leaf(url)).to_ascii_lowercase().contains("htm");
-    !is_page && ending(url).is_some_and(|it| !PAGES.contains(&&*it))
+    String::from_utf8_lossy(&leaf(url)).to_ascii_lowercase().contains("htm")
+        || ending(url).is_some_and(|it| PAGES.contains(&&*it))
 }
 
-fn begins_as_page(bytes: &[u8]) -> bool {
-    let start = String::from_utf8_lossy(&bytes[..bytes.len().min(1024)]).to_ascii_lowercase();
-    let start = start.trim_start_matches('\u{feff}').trim_start();
-    let tags = ["<!doctype html", "<html", "<head>", "<body", "<h1"];
-    start.starts_with('<') && tags.iter().any(|it| start.contains(it))
+/// Whether a name has an ending, and is no page's.
+pub fn is_data(url: &Url) -> bool {
+    !is_page(url) && ending(url).is_some()
+}
+
+/// Pages are also stored as templates, under their sites' names, and under plain words.
+fn page_name(url: &Url) -> PageName {
+    const ENDINGS: &str = "jinja jinja2 j2 tmpl tpl template hbs handlebars mustache ejs erb twig \
+        liquid njk vm ftl com org net edu gov";
+    let is_likely = match ending(url) {
+        Some(ending) => ENDINGS.split(' ').any(|it| it == ending),
+        // A number or a hash names a part of something.
+        None => !leaf(url).iter().all(u8::is_ascii_hexdigit),
+    };
+    if is_likely { PageName::Likely } else { PageName::Unlikely }
 }
 
 struct Download {
@@ -210,8 +226,6 @@ struct Download {
     takes_ranges: bool,
     /// Unset until the rest of another owner's download has been asked for.
     is_begun: bool,
-    /// Whether it is called a web page, though its name says otherwise.
-    may_be_page: bool,
     began: Instant,
     read: u64,
 }
@@ -240,7 +254,7 @@ impl Download {
         }
         while let Some(answer) = &mut self.answer {
             let broken = match answer.response.chunk().await {
-                Ok(Some(bytes)) => return self.admit(bytes).map(Some),
+                Ok(Some(bytes)) => return self.admit(bytes).await.map(Some),
                 Ok(None) if self.validator.bytes.is_none_or(|it| it <= self.read) => break,
                 // An origin may give less of a range than was asked for.
                 Ok(None) => fault(&self.asked, "it is cut short"),
@@ -252,8 +266,21 @@ impl Download {
         Ok(None)
     }
 
-    fn admit(&mut self, bytes: Bytes) -> Result<Bytes, Fault> {
-        if self.read == 0 && self.may_be_page && begins_as_page(&bytes) {
+    /// Whether the origin gives this same page for a name beside it that it can't have.
+    async fn is_for_any_name(&mut self) -> bool {
+        let (mut other, own) = (self.asked.clone(), &self.validator);
+        let (above, name) = self.asked.path().rsplit_once('/').unwrap_or_default();
+        other.set_path(&format!("{above}/no-such-file-{name}"));
+        let answer = self.requests.send(Method::HEAD, &other).await.ok().flatten();
+        answer.filter(Answer::is_html).map(|it| it.validator()).is_some_and(|it| {
+            (it.tag == own.tag || it.modified.is_some() && it.modified == own.modified)
+                && it.bytes.zip(own.bytes).is_none_or(|(a, b)| a == b)
+        })
+    }
+
+    async fn admit(&mut self, bytes: Bytes) -> Result<Bytes, Fault> {
+        let is_page = self.read == 0 && self.validator.page.is_some() && begins_as_page(&bytes);
+        if is_page && self.is_for_any_name().await {
             return Err(fault(&self.asked, "a web page comes in its place"));
         } else if self.validator.bytes.is_none() && self.began.elapsed() > UNSTATED_SPAN {
             return Err(fault(&self.asked, "it states no length, and has not ended in six hours"));

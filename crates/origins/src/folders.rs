@@ -35,7 +35,8 @@ struct Pages {
     folder: Folder,
     /// Where the first has been found.
     at: Url,
-    due: VecDeque<Url>,
+    /// Each with whether it is only guessed to be a page of this listing.
+    due: VecDeque<(Url, bool)>,
     seen: BTreeSet<Hash>,
     is_titled: bool,
     has_parent: bool,
@@ -48,7 +49,11 @@ fn form(link: &Url) -> Hash {
 }
 
 impl Pages {
-    fn follow(&mut self, mut next: Url) -> Result<(), Fault> {
+    fn follow(&mut self, next: Url) -> Result<(), Fault> {
+        self.add_due(next, false)
+    }
+
+    fn add_due(&mut self, mut next: Url, is_guess: bool) -> Result<(), Fault> {
         next.set_fragment(None);
         // The next chapter or the next year is no page of this folder.
         let is_own = next.host() == self.at.host()
@@ -56,7 +61,7 @@ impl Pages {
                 || next.path().starts_with(self.at.path()) && !is_data(&next));
         if is_own && self.seen.insert(Hash::of(next.as_str().as_bytes())) {
             self.folder.add_page(next.as_str().len())?;
-            self.due.push_back(next);
+            self.due.push_back((next, is_guess));
         }
         Ok(())
     }
@@ -68,6 +73,7 @@ impl Pages {
         let (mut forms, mut doubtful) = (BTreeSet::new(), Vec::new());
         let (at, parent) = (self.at.clone(), self.at.join("..").ok());
         let (mut base, mut elsewhere) = (None, None);
+        let (had, mut last, mut guesses) = (self.folder.len(), None, Vec::new());
         for (number, mark) in page::marks(page).enumerate() {
             if number % 256 == 255 {
                 tokio::task::yield_now().await;
@@ -83,13 +89,23 @@ impl Pages {
                     elsewhere = folder.filter(|it| !at.as_str().starts_with(it.as_str()));
                 }
                 Mark::Base(_) => {}
+                Mark::Onward => {
+                    self.has_content = true;
+                    charge
+                        .add(LINK_COST + last.as_ref().map_or(0, |it: &Url| it.as_str().len()))?;
+                    guesses.extend(last.take());
+                }
                 Mark::Next(link) => resolve(&link).map_or(Ok(()), |it| self.follow(it))?,
                 Mark::Link(link, is_next) => {
-                    let Some(mut link) = resolve(&link) else { continue };
+                    last = resolve(&link);
+                    let Some(mut link) = last.clone() else { continue };
                     link.set_fragment(None);
                     self.has_parent |= parent.as_ref().is_some_and(|it| it.path() == link.path());
                     if is_next || page::is_paging(&link, &at) {
                         self.follow(link.clone())?;
+                    } else if page::has_number(&link, &at) {
+                        charge.add(LINK_COST + link.as_str().len())?;
+                        guesses.push(link.clone());
                     }
                     if let Some(name) = own.take_if(|_| name_in(&link, url).is_some()) {
                         self.folder.add(name, None)?;
@@ -122,6 +138,10 @@ impl Pages {
         for (name, link) in doubtful.into_iter().filter(|it| forms.contains(&form(&it.1))) {
             self.folder.add(name, Some(Detail::Address(link)))?;
         }
+        // A calendar or an order of the same names goes on for ever.
+        if !guesses.is_empty() && (self.seen.len() == 1 || self.folder.has_grown_from(had)) {
+            guesses.into_iter().try_for_each(|it| self.add_due(it, true))?;
+        }
         Ok(())
     }
 }
@@ -136,6 +156,22 @@ impl Folders {
             return Err(fault(url, "it is not a folder's page in HTML"));
         }
         Ok(answer)
+    }
+
+    /// Asks for the next page that is due. A guess may lead to an archive of the folder, or to nothing.
+    async fn next_page(&self, pages: &mut Pages) -> Result<Option<Answer>, Fault> {
+        while let Some((next, is_guess)) = pages.due.pop_front() {
+            let answer = match is_guess {
+                true => self.requests.send(Method::GET, &next).await?.filter(Answer::is_html),
+                false => Some(self.page(&next).await?),
+            };
+            let Some(answer) = answer else { continue };
+            if answer.url().path() != next.path() && leaf(answer.url()) != leaf(&next) {
+                return Err(fault(&next, "its next page redirects elsewhere"));
+            }
+            return Ok(Some(answer));
+        }
+        Ok(None)
     }
 }
 
@@ -175,12 +211,9 @@ impl Server for Folders {
                 return Err(fault(&url, "its page may be cut short"));
             }
             pages.read(&page, &found, &mut charge).await.map_err(named)?;
-            let Some(next) = pages.due.pop_front() else { break };
             drop((page, charge));
-            answer = self.page(&next).await?;
-            if answer.url().path() != next.path() && leaf(answer.url()) != leaf(&next) {
-                return Err(fault(&url, "its next page redirects elsewhere"));
-            }
+            let Some(next) = self.next_page(&mut pages).await? else { break };
+            answer = next;
         }
         let Pages { mut folder, at, is_titled, has_parent, has_content, .. } = pages;
         // A server makes a listing for each request, so a page with a tag is somebody's `index.html`.
@@ -216,7 +249,7 @@ impl Server for Folders {
             (answer, url) = (self.requests.send(method, &own).await?, own);
         }
         match answer {
-            Some(it) => Ok(Some((it.validator(), it.body(&self.requests, url, first)?))),
+            Some(it) => Ok(Some((it.validator_of(&url), it.body(&self.requests, url, first)?))),
             None => Ok(None),
         }
     }

@@ -30,11 +30,18 @@ const PAGING: [&str; 14] = [
 const TITLES: [&str; 5] =
     ["index of", "directory listing", "listing of", "parent directory", "[to parent directory]"];
 
+/// What a link to the next page says, beside arrows.
+const ONWARD: [&str; 8] =
+    ["next", "next page", "more", "load more", "show more", "older", "continue", "forward"];
+const ARROWS: [char; 5] = ['>', '»', '›', '→', '▶'];
+
 /// What a page has.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Mark {
     /// A link, and whether it is marked as leading to the next page.
     Link(String, bool),
+    /// The last link has words that may mean the next page.
+    Onward,
     /// The next page, in a link that is not shown.
     Next(String),
     Base(String),
@@ -47,6 +54,8 @@ pub enum Mark {
 /// It builds no tag whole, since one may have a million attributes.
 pub fn marks(page: &[u8]) -> impl Iterator<Item = Mark> {
     let (mut tag, mut attribute, mut link, mut is_next) = (Vec::new(), Vec::new(), None, false);
+    // The address of the link whose words are being read.
+    let mut open = None::<String>;
     let emitter = CallbackEmitter::new(move |event: CallbackEvent<'_>, _: Span<()>| {
         let short = |it: &[u8]| it[..it.len().min(16)].to_vec();
         match event {
@@ -63,14 +72,20 @@ pub fn marks(page: &[u8]) -> impl Iterator<Item = Mark> {
             }
             CallbackEvent::CloseStartTag { .. } => {
                 return match &*tag {
-                    b"a" => Some(Mark::Link(link.take().filter(|it| !is_home(it))?, is_next)),
+                    b"a" => {
+                        open = link.take().filter(|it| !is_home(it));
+                        Some(Mark::Link(open.clone()?, is_next))
+                    }
                     b"link" if is_next => link.take().map(Mark::Next),
                     b"base" => link.take().map(Mark::Base),
                     b"script" => Some(Mark::Content),
                     _ => None,
                 };
             }
-            CallbackEvent::EndTag { .. } => tag.clear(),
+            CallbackEvent::EndTag { name } => {
+                open.take_if(|_| name == b"a");
+                tag.clear();
+            }
             CallbackEvent::String { value } if !value.trim_ascii().is_empty() => {
                 let text = value.trim_ascii();
                 let begins = |it: &str| {
@@ -78,6 +93,8 @@ pub fn marks(page: &[u8]) -> impl Iterator<Item = Mark> {
                 };
                 return if TITLES.into_iter().any(begins) {
                     Some(Mark::Title)
+                } else if open.take_if(|link| is_onward(text, link)).is_some() {
+                    Some(Mark::Onward)
                 } else {
                     (tag != b"title").then_some(Mark::Content)
                 };
@@ -87,6 +104,15 @@ pub fn marks(page: &[u8]) -> impl Iterator<Item = Mark> {
         None
     });
     Tokenizer::new_with_emitter(page, emitter).flatten()
+}
+
+/// A file or a folder may be called `next` too.
+fn is_onward(text: &[u8], link: &str) -> bool {
+    let text = String::from_utf8_lossy(&text[..text.len().min(32)]).to_lowercase();
+    let words =
+        text.trim_matches(|it: char| it.is_whitespace() || it == '.' || ARROWS.contains(&it));
+    let is_name = || link.to_lowercase().trim_end_matches('/').rsplit('/').next() == Some(words);
+    words.is_empty() && text.contains(ARROWS) || ONWARD.contains(&words) && !is_name()
 }
 
 /// Any page may link to its site's front page, so that link is no sign of a listing.
@@ -123,6 +149,13 @@ pub fn next_in_header(header: &str) -> Option<&str> {
 pub fn is_paging(link: &Url, folder: &Url) -> bool {
     link.path() == folder.path()
         && link.query_pairs().any(|it| PAGING.contains(&&*it.0.to_ascii_lowercase()))
+}
+
+/// Whether a link may do so, since it gives `folder` a number. Apache's `F` and `V` choose a style.
+pub fn has_number(link: &Url, folder: &Url) -> bool {
+    let is_number = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit());
+    link.path() == folder.path()
+        && link.query_pairs().any(|it| is_number(&it.1) && !matches!(&*it.0, "F" | "V"))
 }
 
 /// The name that `link` has straight in `folder`, with a `/` after a folder's. Behind a proxy, a server

@@ -175,7 +175,7 @@ impl Server for Bucket {
         match self.requests.send(method.clone(), &url).await? {
             Some(mut it) => {
                 it.untype_object();
-                Ok(Some((trusted(it.validator()), it.body(&self.requests, url, first)?)))
+                Ok(Some((trusted(it.validator_of(&url)), it.body(&self.requests, url, first)?)))
             }
             None if method == Method::HEAD => Ok(None),
             None => self.check_absent(path).await.map(|()| None),

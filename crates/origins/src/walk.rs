@@ -10,6 +10,7 @@ use reqwest::Method;
 use selvedge_dataset::check_depth;
 use selvedge_mirror::{Body, Fault, Listed, Origin, Validator};
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use url::Url;
 
@@ -73,6 +74,18 @@ pub struct Folder {
 impl Folder {
     pub fn new(account: &Account) -> Folder {
         Folder { moved: None, names: Vec::new(), pages: 1, charge: account.open() }
+    }
+
+    /// Whether a name has been added since it had so many, that was not among those.
+    pub fn has_grown_from(&self, count: usize) -> bool {
+        let (old, new) = self.names.split_at(count);
+        let mut new = BTreeSet::from_iter(new.iter().map(|it| &it.name));
+        old.iter().for_each(|it| _ = new.remove(&it.name));
+        !new.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.names.len()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Reads a folder on disk into a tree's chunks.
 
 use super::folder::{Folder, modified, name_in, stamp};
-use super::own_files;
 use rustix::fs::{FileType, Stat, fstat};
+use selvedge_dataset::own_files;
 use selvedge_dataset::{
     Cuts, Entry, Error, FileBuilder, FolderBuilder, Kind, Node, Result, Sink, join,
 };
@@ -142,7 +142,7 @@ impl<'a, R: Reader> Scan<'a, R> {
         let (root, mut is_checked) = (self.root, !R::PUBLISHES);
         self.read_through(&mut file, path, stat, |bytes, reader| {
             if !std::mem::replace(&mut is_checked, true)
-                && let Some(why) = own_files::secret_in(bytes)
+                && let Some(why) = own_files::objection(name, bytes)
             {
                 return Err(objection(root, path, why));
             }

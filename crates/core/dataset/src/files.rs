@@ -35,9 +35,11 @@ impl Files {
         Files { cuts, ..Files::default() }
     }
 
-    /// Adds a file, or replaces one.
+    /// Adds a file, or replaces one. It refuses a fabric's credentials.
     pub fn file(&mut self, path: impl AsRef<[u8]>, bytes: impl Into<Bytes>) -> Result {
-        self.set(path.as_ref(), Item::Bytes(bytes.into()))
+        let bytes = bytes.into();
+        crate::own_files::check(path.as_ref(), &bytes)?;
+        self.set(path.as_ref(), Item::Bytes(bytes))
     }
 
     /// Adds a folder, or sets its time.

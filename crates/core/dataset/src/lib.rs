@@ -40,6 +40,7 @@ mod holes;
 mod kept;
 mod keys;
 mod links;
+pub mod own_files;
 mod page;
 mod payers;
 mod publish;

@@ -1,6 +1,7 @@
 //! What a mirror that fetches on a miss has its owner do.
 
-use crate::fetch::{Ban, Fetch, Got, Rigour, Stop, Taker, store};
+use crate::fetch::{Ban, Fetch, Got, LOOKS, Rigour, Stop, Taker, store};
+use crate::notice::Before;
 use crate::slice::{CHUNKS, Chunks, entry_at, is_default, shown};
 use crate::{Fault, Origin, Source, Trail, Validator};
 use alloc::{collections::BTreeSet, format, string::String, vec::Vec};
@@ -44,6 +45,9 @@ pub struct Terms {
     /// The origin.
     pub source: Source,
     pub(crate) max_bytes: u64,
+    /// The dataset.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) name: String,
 }
 
 /// One version of a file at the origin.
@@ -270,11 +274,15 @@ impl Order {
         let fetch = async {
             let Some(pin) = self.pin else {
                 let is_same = |it| self.had.is_some_and(|had| had.is_that_of(source, &it));
-                return match ask(datasets, origin, path).await.map(|it| it.is_some_and(is_same)) {
-                    Ok(true) => Ok(Ending::Same),
-                    Ok(false) | Err(Fault { is_folder: true, .. }) => Ok(Ending::Differs),
-                    Err(fault) => Err(fault.into()),
-                };
+                // Another of several servers may have begun what is coming.
+                for _ in 0..if self.coming.is_some() { LOOKS } else { 1 } {
+                    match ask(datasets, origin, path).await.map(|it| it.is_some_and(is_same)) {
+                        Ok(true) => return Ok(Ending::Same),
+                        Ok(false) | Err(Fault { is_folder: true, .. }) => {}
+                        Err(fault) => return Err(fault.into()),
+                    }
+                }
+                return Ok(Ending::Differs);
             };
             let seen = origin.look(path).await.ok().flatten();
             let on_trail = &|trail| report.note(|it| it.trail = Some(trail));
@@ -293,8 +301,9 @@ impl Order {
                 }
             }
             let (window, rigour) = (CHUNKS / 4, Rigour::Alone);
-            let had = self.had.map(|it| it.mark);
-            let fetch = Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had };
+            let (had, before) = (self.had.map(|it| it.mark), Before::Latest(&terms.name));
+            let fetch =
+                Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had, before };
             Ok(match fetch.run(&missed).await? {
                 Got::Same => Ending::Same,
                 Got::Absent => Ending::Absent,

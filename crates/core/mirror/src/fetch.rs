@@ -3,6 +3,7 @@
 //! **A body counts only if it has the length that the origin states and the file has not changed
 //! meanwhile, or if two reads agree.** Validators and looks only save the second read.
 
+use crate::notice::{self, Before, begins_as_page};
 use crate::slice::shown;
 use crate::trail::{Blazer, STRIDE, Trail};
 use crate::{Fault, Origin, Source, Validator};
@@ -23,7 +24,7 @@ const TRIES: u32 = 3;
 /// A server reads so much of a file at once.
 const AT_ONCE: u64 = 32 << 10;
 /// So many looks find again the one of several servers that has begun a file.
-const LOOKS: u32 = 8;
+pub(crate) const LOOKS: u32 = 8;
 
 /// The time between two looks at a file that is being read doubles from the first up to the second.
 const FIRST_LOOK: Duration = Duration::from_millis(250);
@@ -179,6 +180,7 @@ pub(crate) struct Fetch<'a, S, O> {
     pub rigour: Rigour,
     /// What an earlier read has given.
     pub had: Option<Hash>,
+    pub before: Before<'a>,
 }
 
 type Opened<'a> = (Validator, BoxStream<'a, Result<Bytes, Fault>>, Option<Trail>);
@@ -228,6 +230,7 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
             let banned =
                 |it: &Validator| Got::Banned(Ban::of(self.path, it.time(self.source), it.bytes));
             validator.bytes.map_or(Ok(()), |it| taker.admit(it, true))?;
+            let body = self.unless_notice(&validator, body).await?;
             let streams = taker.streams(&validator);
             let (file, rest) = match self.take(&validator, body, trail, streams, taker).await {
                 Err(Stop::Fabric(error)) if error.is_takedown() => return Ok(banned(&validator)),
@@ -266,6 +269,21 @@ impl<S: Fabric, O: Origin> Fetch<'_, S, O> {
         let Some((validator, body)) = self.origin.read(self.path).await? else { return Ok(None) };
         let trail = trail_of(&validator);
         Ok(Some((validator, body, trail)))
+    }
+
+    async fn unless_notice<'b>(
+        &self,
+        validator: &Validator,
+        mut body: BoxStream<'b, Result<Bytes, Fault>>,
+    ) -> Result<BoxStream<'b, Result<Bytes, Fault>>, Stop> {
+        if validator.page.is_none() {
+            return Ok(body);
+        }
+        let Some(start) = body.try_next().await? else { return Ok(stream::empty().boxed()) };
+        if begins_as_page(&start) {
+            notice::check(self.datasets, self.path, self.before, validator).await?;
+        }
+        Ok(stream::iter([Ok(start)]).chain(body).boxed())
     }
 
     /// Stores a body's chunks, and leaves a trail if the taker wants one.

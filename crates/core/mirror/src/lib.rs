@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `origin` | What is asked of an origin, and how a tree remembers its validators |
 //! | `fetch` | Reading one file, and judging its body |
+//! | `notice` | Telling a stored web page from a notice in a file's place |
 //! | `trail` | How far a long download has come, for another owner |
 //! | `slice` | A few seconds of comparing a tree with the origin, and of fetching what differs |
 //! | `job` | What follows a slice: another, a commit, or a refusal |
@@ -23,6 +24,7 @@ mod errand;
 mod fetch;
 mod index;
 mod job;
+mod notice;
 mod origin;
 mod reader;
 mod role;
@@ -33,8 +35,9 @@ mod trail;
 pub use errand::{Changes, Edition, Errand, Note, Order, Report, Survey, Terms};
 pub use index::{Index, IndexRef, problems, statuses};
 pub use job::Progress;
+pub use notice::{PageName, begins_as_page};
 pub use origin::{Body, Fault, Keys, Listed, Origin, Source, Validator};
-pub use reader::{Found, Reader, Until, is_partial, reopen};
+pub use reader::{Found, Reader, Until, is_partial, reopen, settled};
 pub use role::{Mirror, MirrorRef, Plan, Status};
 pub use slice::{Meter, Slice, Sliced};
 pub use stock::{Held, Standing, Stretch};

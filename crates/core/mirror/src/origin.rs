@@ -80,6 +80,8 @@ pub struct Validator {
     pub may_be_cut: bool,
     /// Whether that body can be had from any byte on.
     pub may_resume: bool,
+    /// Set if that body is called HTML, though its name is not a page's.
+    pub page: Option<crate::PageName>,
 }
 
 impl Validator {

@@ -6,7 +6,7 @@
 //! **A copy that is due for a check is given only if the origin has failed or been silent since the read began.**
 
 use crate::errand::{Edition, SILENCE};
-use crate::stock::{Standing, Stretch, Word};
+use crate::stock::{Standing, Stretch, Word, is_by_hand};
 use crate::{Fault, Mirror, Status};
 use alloc::{format, string::String, vec::Vec};
 use core::ops::Range;
@@ -73,11 +73,33 @@ async fn fetches_on_miss(role: &impl Fabric, name: &str) -> Result<bool> {
     Ok(on_miss_status(role, name).await?.is_some())
 }
 
-async fn on_miss_status(role: &impl Fabric, name: &str) -> Result<Option<Status>> {
+async fn status(role: &impl Store, name: &str) -> Result<Option<Status>> {
     match role.call(Mirror::at(name).status()).await {
         Err(Error::Fabric(Failure::NoSuchKind(_))) => Ok(None),
-        status => Ok(status?.filter(|it| it.held.is_some())),
+        status => status,
     }
+}
+
+async fn on_miss_status(role: &impl Fabric, name: &str) -> Result<Option<Status>> {
+    Ok(status(role, name).await?.filter(|it| it.held.is_some()))
+}
+
+/// What a stranger may read of a dataset that [awaits its mirror](Dataset::awaits_mirror). A question
+/// starts that role, which then tells the catalog.
+pub async fn settled<S: Store>(
+    datasets: &Datasets<S>,
+    name: &str,
+    version: Option<u64>,
+) -> Result<Option<Dataset>> {
+    let (has_mirror, mut waited) = (status(&datasets.0, name).await?.is_some(), Duration::ZERO);
+    while waited < CHECK {
+        match datasets.resolve_public(name, version).await? {
+            Some(it) if it.awaits_mirror && has_mirror => datasets.0.wait(LATEST / 4).await?,
+            found => return Ok(found),
+        }
+        waited += LATEST / 4;
+    }
+    Err(busy("the mirror has yet to say whether the dataset is public"))
 }
 
 /// Whether a version is one of a mirror that fetches on a miss.
@@ -142,7 +164,11 @@ impl Standing {
     ) -> Option<Result<Found>> {
         let is_valid = !self.is_due || self.number > first.number && self.asked > first.doubted;
         let had = kept.as_ref().and_then(|it| Edition::of(&it.1));
-        let copy = kept.as_ref().filter(|_| had.is_none() || !self.is_foreign);
+        let is_foreign = |it: &Dataset| match self.held == had {
+            true => self.is_foreign,
+            false => self.is_stray_foreign || is_by_hand(&it.version),
+        };
+        let copy = kept.as_ref().filter(|it| had.is_none() || !is_foreign(&it.0));
         let has_failed = match &self.word {
             Word::Failed(it) => self.asked > first.last || it.retry_after_ms > 0 && !self.is_due,
             _ => false,
@@ -224,7 +250,9 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 (kept, read_at) = (self.kept().await?, Some(standing.number));
             } else if let Some(verdict) = standing.verdict(first, &kept, waited) {
                 return verdict.map(Some);
-            } else if standing.is_fetching || standing.is_silent && had.is_some() {
+            } else if (standing.is_fetching || standing.is_silent && had.is_some())
+                && !(standing.wants_look && until == Until::Coming)
+            {
                 if standing.progress.is_none() || standing.progress != progress {
                     (progress, moved_at) = (standing.progress, waited);
                 }
@@ -237,7 +265,8 @@ impl<S: Fabric + 'static, R: Fabric + 'static> Reader<S, R> {
                 waited += self.wait(waited).await?;
             } else {
                 wishes += 1;
-                let wish = mirror.want(path.clone(), had, standing.number);
+                let is_by_hand = kept.as_ref().map(|it| is_by_hand(&it.0.version));
+                let wish = mirror.want(path.clone(), had, standing.number, is_by_hand);
                 if wishes > WISHES || self.role.call(wish).await != Ok(true) {
                     return Err(busy("the mirror has too much to fetch just now"));
                 }

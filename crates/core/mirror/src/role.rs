@@ -7,7 +7,7 @@ use crate::{Edition, Fault, Index, Progress, RESOURCE, Slice, Sliced, Source};
 use alloc::string::{String, ToString};
 use alloc::{boxed::Box, format, vec::Vec};
 use selvedge_dataset::catalog::{Commit, Draft, LEASE, Mirroring};
-use selvedge_dataset::{Catalog, Node, Settings};
+use selvedge_dataset::{Catalog, Settings, Version};
 use selvedge_role::{Call, Caller, Context, Error, Flow, Result, ensure, role, stored};
 use selvedge_types::Duration;
 
@@ -307,13 +307,13 @@ impl Mirror {
     }
 }
 
-/// Gives a draft, and the tree of its base.
-pub(crate) async fn open_draft(flow: Flow<'_, Mirror>) -> Result<(Draft, Option<Node>)> {
+/// Gives a draft, and its base.
+pub(crate) async fn open_draft(flow: Flow<'_, Mirror>) -> Result<(Draft, Option<Version>)> {
     let (name, catalog) = (String::from(flow.name()), Catalog::of(flow.name()));
     let draft = flow.call(catalog.begin(name.clone(), None)).await?;
     let base = match draft.base {
         Some(base) => {
-            flow.call(catalog.resolve(name, Some(base.number))).await?.map(|it| it.version.root)
+            flow.call(catalog.resolve(name, Some(base.number))).await?.map(|it| it.version)
         }
         None => None,
     };
@@ -327,6 +327,7 @@ async fn tell_catalog(flow: Flow<'_, Mirror>, order: Mirroring) -> Result<u64> {
 
 async fn begin(flow: Flow<'_, Mirror>, epoch: u64) -> Result {
     let (draft, base) = open_draft(flow).await?;
+    let base = base.map(|it| it.root);
     flow.step_with("begun", (draft, base, epoch), |me, cx, (draft, base, epoch)| {
         // Otherwise the draft ends with its lease.
         if me.epoch == epoch {
@@ -468,20 +469,25 @@ impl Mirror {
     /// How a path stands, if it fetches on a miss. Paths are as in a URL.
     pub fn standing(&self, cx: &Context, path: String) -> Result<Option<Standing>> {
         check_admin(cx)?;
-        self.fetches_on_miss().then(|| self.stock.standing(cx, &path)).transpose()
+        self.fetches_on_miss().then(|| self.stock.standing(cx, &path, self.period())).transpose()
     }
 
     /// Has a path fetched or checked, unless that has happened since the standing that was `seen`.
     /// The dataset `had` this there. It says whether there was room for the wish.
+    /// `is_by_hand` if somebody else than a mirror has made that version.
     pub fn want(
         &mut self,
         cx: &mut Context,
         path: String,
         had: Option<Edition>,
         seen: u64,
+        is_by_hand: Option<bool>,
     ) -> Result<bool> {
         check_admin(cx)?;
-        if self.fetches_on_miss() { self.stock.want(cx, path, had, seen) } else { Ok(true) }
+        if !self.fetches_on_miss() {
+            return Ok(true);
+        }
+        self.stock.want(cx, path, (had, is_by_hand == Some(true)), seen, self.period())
     }
 
     /// The pieces around a place in a file, while that edition is coming.
@@ -497,9 +503,11 @@ impl Mirror {
     }
 
     fn on_start(&mut self, cx: &mut Context) {
-        if let (Some(plan), None) = (&self.plan, self.generation) {
-            let (pending, is_partial) = (plan.settings, plan.on_miss.is_some());
-            let order = Mirroring::Inherited { pending, is_partial };
+        if self.generation.is_none() && (self.plan.is_some() || self.epoch > 0) {
+            let order = self.plan.as_ref().map_or(Mirroring::Ended, |it| Mirroring::Inherited {
+                pending: it.settings,
+                is_partial: it.on_miss.is_some(),
+            });
             cx.send(Catalog::of(cx.name()).mirror(cx.name().into(), order));
             self.generation = Some(0);
         }

@@ -6,6 +6,7 @@
 use crate::errand::{drop_holes, prune};
 use crate::fetch::{Ban, Cut, Fetch, Got, Rigour, Stop, Taker, store};
 use crate::job::Ruin;
+use crate::notice::Before;
 use crate::{Fault, Listed, Origin, Source, Trail, Validator};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{boxed::Box, format, string::String, string::ToString, vec::Vec};
@@ -53,7 +54,7 @@ pub struct Slice {
     /// The dataset's, or 0.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) quota: u64,
-    /// Whether one sign that a file is gone is enough.
+    /// Whether one sign that a file is gone is enough, and a web page may take its place.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) may_shrink: bool,
     /// How far earlier owners' downloads have come. These alone may change from poll to poll.
@@ -517,7 +518,9 @@ impl Slice {
         }
         let rigour = if self.is_only_pass { Rigour::Drift } else { Rigour::NextPass };
         let (pin, window) = (self.pin, CHUNKS);
-        let fetch = Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had };
+        let before = if self.may_shrink { Before::Allowed } else { Before::Tree(old.as_deref()) };
+        let fetch =
+            Fetch { datasets, origin, source, path, pin, cuts, window, rigour, had, before };
         // What has another size than its bucket's listing says must be newer than that.
         let is_behind = |modified: Option<i64>, bytes: u64| {
             row.as_ref()

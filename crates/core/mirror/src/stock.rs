@@ -5,6 +5,7 @@
 //! it looked.**
 
 mod checks;
+mod looks;
 mod strays;
 
 use crate::errand::{Changes, Edition, Ending, Errand, Order, Report, Terms};
@@ -14,10 +15,12 @@ use crate::{FETCHES, Fault, Mirror, Plan, Source};
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 use checks::CHECKS;
+use looks::Looks;
 use selvedge_dataset::catalog::{Commit, Draft, Edited, LEASE};
 use selvedge_dataset::{Catalog, Node};
 use selvedge_role::{Context, Flow, Map, Result, stored};
 use selvedge_types::{Duration, Hash};
+pub(crate) use strays::is_by_hand;
 
 const POLL: &str = "poll";
 const COMMIT: &str = "commit";
@@ -43,6 +46,9 @@ const FAILED_MS: u64 = 2000;
 const SHARED_MS: u64 = 10_000;
 /// After so many commits have failed, so have their fetches.
 const COMMITS: u32 = 3;
+
+/// The [origin](Stock::origin) of a file that somebody else than the mirror may have published.
+const NOWHERE: u64 = u64::MAX;
 
 /// By the hashes of their paths.
 const RECORDS: Map<Hash, Record> = Map::new("r");
@@ -104,6 +110,8 @@ struct Fetch {
     /// All that has been reported, but for the pieces.
     report: Report,
     pieces: usize,
+    #[serde(default, skip_serializing_if = "is_default")]
+    looks: Looks,
 }
 
 /// How one path stands.
@@ -115,7 +123,10 @@ pub struct Standing {
     pub(crate) word: Word,
     pub(crate) is_due: bool,
     pub(crate) is_fetching: bool,
+    /// What new readers may have as it comes, and whether that waits for a look that none has asked for.
     pub(crate) coming: Option<Edition>,
+    #[serde(default)]
+    pub(crate) wants_look: bool,
     /// The number of the fetch that has brought the word. Then the last that is no longer believed,
     /// and the last that has begun.
     pub(crate) asked: u64,
@@ -123,6 +134,9 @@ pub struct Standing {
     pub(crate) last: u64,
     /// Whether what is held has come from elsewhere than the present origin.
     pub(crate) is_foreign: bool,
+    /// The same for any other file that the mirror's version has there.
+    #[serde(default)]
+    pub(crate) is_stray_foreign: bool,
     /// Whether the origin owes a first answer, and has for long.
     pub(crate) is_silent: bool,
     /// Its fetch's number and what that has read, unless it waits only for its commit.
@@ -294,23 +308,28 @@ impl Stock {
         Ok(())
     }
 
-    pub fn standing(&self, cx: &Context, path: &str) -> Result<Standing> {
+    pub fn standing(&self, cx: &Context, path: &str, every_ms: u64) -> Result<Standing> {
         let Record { number, held, word, checked_ms, good_ms, fetch: id, asked, origin, .. } =
             RECORDS.get(cx, &key_of(path))?.unwrap_or_else(|| self.blank(path));
         let asked = asked.unwrap_or(number);
         let fetch = id.map(|id| ORDERS.get(cx, &id)).transpose()?.flatten();
         let report = fetch.as_ref().map(|it| &it.report);
+        let looks = id.zip(fetch.as_ref());
+        let is_vouched =
+            looks.is_some_and(|(id, it)| it.looks.vouch(cx, id, self.doubted, every_ms));
         Ok(Standing {
             number,
             held,
             word,
             is_due: asked <= self.doubted || cx.now_ms().abs_diff(checked_ms) >= good_ms,
             is_fetching: id.is_some(),
-            coming: report.and_then(|it| it.coming),
+            coming: report.and_then(|it| it.coming).filter(|_| is_vouched),
+            wants_look: !is_vouched && fetch.as_ref().is_some_and(Fetch::may_look),
             asked,
             doubted: self.doubted,
             last: self.last,
             is_foreign: origin != self.origin,
+            is_stray_foreign: self.strays_origin != self.origin,
             is_silent: match &fetch {
                 Some(it) => it.had.is_none() && it.report.is_silent,
                 None => self.is_unanswered(cx, id)?,
@@ -326,11 +345,14 @@ impl Stock {
         &mut self,
         cx: &mut Context,
         path: String,
-        had: Option<Edition>,
+        (had, is_by_hand): (Option<Edition>, bool),
         seen: u64,
+        every_ms: u64,
     ) -> Result<bool> {
-        let standing = self.standing(cx, &path)?;
-        if standing.is_fetching || standing.number != seen {
+        let standing = self.standing(cx, &path, every_ms)?;
+        if standing.wants_look {
+            return self.begin_look(cx, &path).map(|()| true);
+        } else if standing.is_fetching || standing.number != seen {
             return Ok(true);
         } else if !self.has_room(had.is_some()) {
             return Ok(false);
@@ -338,6 +360,7 @@ impl Stock {
         let mut record = self.take(cx, &path)?;
         if record.held != had {
             (record.held, record.asked) = (had, Some(0));
+            record.origin = if is_by_hand { NOWHERE } else { self.strays_origin };
         }
         self.enqueue(cx, record, had.is_some())?;
         self.go_on(cx, Duration::ZERO);
@@ -453,6 +476,7 @@ impl Stock {
             if fetch.hold.replace(draft.id).is_none() {
                 ORDERS.insert(cx, &id, &fetch);
             }
+            orders.extend(fetch.look());
             let Fetch { path, had, report, pieces, .. } = fetch;
             let (pin, ban) =
                 (Some(draft.pin), RECORDS.get(cx, &key_of(&path))?.and_then(|it| it.ban));
@@ -466,13 +490,17 @@ impl Stock {
     /// Gives a fetch's ending, if it needs no commit.
     fn on_report(&mut self, cx: &mut Context, mut report: Report) -> Result<Option<Ending>> {
         let id = report.id;
-        let Some(mut fetch) = ORDERS.get(cx, &id)? else { return self.on_checked(cx, report) };
+        let Some(mut fetch) = ORDERS.get(cx, &id)? else {
+            self.on_looked(cx, &report)?;
+            return self.on_checked(cx, report);
+        };
         if report.is_blank() && report.is_silent == fetch.report.is_silent {
             return Ok(None);
         }
         self.read_bytes += report.read_bytes.saturating_sub(fetch.report.read_bytes);
         if report.coming.is_some() && report.coming != fetch.report.coming {
             (fetch.pieces, fetch.report) = (0, Report::default());
+            fetch.looks.on_edition(cx);
             drop_pieces(cx, id)?;
         }
         let last = PIECES.range_rev(cx, (id, 0)..=(id, u64::MAX)).next().transpose()?;
@@ -624,8 +652,11 @@ pub(crate) async fn poll(flow: Flow<'_, Mirror>) -> Result {
                 cx.every(HOLDS, LEASE / 4, Mirror::renewal(cx));
             }
             let orders = me.stock.plan_poll(cx)?;
-            let terms =
-                |(it, max_bytes): (&Plan, _)| Terms { source: it.source.clone(), max_bytes };
+            let terms = |(it, max_bytes): (&Plan, _)| Terms {
+                source: it.source.clone(),
+                max_bytes,
+                name: cx.name().into(),
+            };
             Ok(me.on_miss().map(|it| Errand::Poll(terms(it), orders)))
         })?;
         let Some(errand) = errand else { return Ok(()) };
@@ -673,7 +704,15 @@ pub(crate) async fn stock_up(flow: Flow<'_, Mirror>) -> Result {
 }
 
 async fn commit(flow: Flow<'_, Mirror>, batch: &Batch) -> Result<Result<u64, Fault>> {
-    let (draft, root) = crate::role::open_draft(flow).await?;
+    let (draft, base) = crate::role::open_draft(flow).await?;
+    let root = base.map(|it| it.root);
+    // A batch of an earlier release has no room, and its journal no such step.
+    if batch.room.is_some() && base.is_some_and(|it| strays::is_by_hand(&it)) {
+        flow.step("by-hand", |me, _| {
+            me.stock.strays_origin = NOWHERE;
+            Ok(())
+        })?;
+    }
     let (mut puts, mut delete) = (Vec::new(), batch.evicted.clone());
     delete.extend(strays::in_the_way(flow, batch, root).await?);
     for (_, path, ending) in batch.fetches.clone() {

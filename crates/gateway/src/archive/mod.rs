@@ -3,6 +3,7 @@
 mod headers;
 
 use headers::Headers;
+use selvedge_dataset::own_files::{self, START_BYTES};
 use selvedge_dataset::{Cuts, Entry, Error, FileBuilder, Kind, Node, Result, Sink, TreeBuilder};
 use selvedge_types::Bytes;
 use std::cell::RefCell;
@@ -105,10 +106,14 @@ fn add(
         EntryType::Regular if is_folder => return tree.folder(&names, modified, sink),
         EntryType::Symlink => Kind::Link(Bytes::copy_from_slice(&headers.target)),
         EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-            let mut file = FileBuilder::new(Cuts::STANDARD, &path);
+            let (mut file, mut start) = (FileBuilder::new(Cuts::STANDARD, &path), Vec::new());
             for (hole, data) in headers.stretches(entry).map_err(malformed)? {
                 let mut stretch = io::repeat(0).take(hole).chain(entry.by_ref().take(data));
                 while let bytes @ 1.. = stretch.read(buffer).map_err(malformed)? {
+                    if start.len() < START_BYTES {
+                        start.extend_from_slice(&buffer[..bytes.min(START_BYTES)]);
+                        own_files::check(&path, &start)?;
+                    }
                     file.write(&buffer[..bytes], sink)?;
                 }
             }

@@ -28,6 +28,8 @@ pub enum Mirroring {
         /// Whether it fetches on a miss.
         is_partial: bool,
     },
+    /// An earlier release has ended it.
+    Ended,
 }
 
 /// Gives the generation that the mirror's commits must have from now on.
@@ -42,18 +44,25 @@ pub(super) fn take(cx: &mut Context, name: String, order: Mirroring) -> Result<u
         // Whoever uses the name next has not asked for that.
         Mirroring::Remove => record.is_public &= record.versions > 0,
         Mirroring::Inherited { .. } if record.generation > 0 => return Ok(record.generation),
+        Mirroring::Ended if !record.is_mirrored || record.has_heard_of_mirror() => {
+            return Ok(record.generation);
+        }
+        Mirroring::Ended => {}
         Mirroring::Inherited { pending, is_partial } => {
-            record.is_public |= record.was_public;
+            let Settings { is_public, quota } = record.stated;
+            record.is_public |= record.was_public && is_public.is_none();
             // An order to open it may be older than one that has closed it.
-            let is_public = pending.is_public.filter(|&opens| !opens || record.last == 0);
-            record.apply(cx, Settings { is_public, ..pending });
+            let holds = |&opens: &bool| is_public.is_none() && (!opens || record.last == 0);
+            let is_public = pending.is_public.filter(holds);
+            record.apply(cx, Settings { is_public, quota: quota.or(pending.quota) });
             if is_partial {
                 mark_partial(cx, &name)?;
             }
         }
     }
     record.generation += u64::from(!matches!(order, Mirroring::Inherited { .. }));
-    (record.has_mirror, record.was_public) = (order != Mirroring::Remove, false);
+    record.has_mirror = !matches!(order, Mirroring::Remove | Mirroring::Ended);
+    (record.was_public, record.stated) = (false, Settings::default());
     record.revise(cx, None)?;
     DATASETS.insert(cx, &name, &record);
     Ok(record.generation)
@@ -69,6 +78,10 @@ fn mark_partial(cx: &mut Context, name: &str) -> Result {
 }
 
 impl Record {
+    pub fn has_heard_of_mirror(&self) -> bool {
+        self.has_mirror || self.generation > 0
+    }
+
     pub fn check_generation(&self, commit: &Commit) -> Result {
         ensure!(!commit.is_mirrored || commit.generation == self.generation, "{FENCED}");
         Ok(())
@@ -76,9 +89,14 @@ impl Record {
 }
 
 impl Version {
+    /// Whether a mirror has made it.
+    pub fn is_of_a_mirror(&self) -> bool {
+        let kind = self.publisher.as_ref().and_then(|it| it.name().strip_prefix("role:"));
+        kind.and_then(|it| it.split_once('/')).is_some_and(|it| it.0 == KIND)
+    }
+
     /// Whether a miss has made it, so that the next miss's takes its place.
     pub(super) fn is_of_a_miss(&self) -> bool {
-        let kind = self.publisher.as_ref().and_then(|it| it.name().strip_prefix("role:"));
-        self.is_partial && kind.and_then(|it| it.split_once('/')).is_some_and(|it| it.0 == KIND)
+        self.is_partial && self.is_of_a_mirror()
     }
 }

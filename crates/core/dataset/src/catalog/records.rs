@@ -107,6 +107,9 @@ pub struct Dataset {
     /// Whether a mirror has committed to it, whoever has made this version.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub is_mirrored: bool,
+    /// Whether an earlier release's mirror has yet to say if it was to be made private.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub awaits_mirror: bool,
     /// The version that was asked for, or else the latest.
     pub version: Version,
 }
@@ -119,6 +122,20 @@ pub struct Settings {
     pub is_public: Option<bool>,
     /// The most bytes that its versions may use together, or 0 for no limit.
     pub quota: Option<u64>,
+}
+
+impl Settings {
+    fn is_empty(&self) -> bool {
+        *self == Settings::default()
+    }
+
+    /// These, and then `others` for what these leave.
+    pub(super) fn or(self, others: Settings) -> Settings {
+        Settings {
+            is_public: self.is_public.or(others.is_public),
+            quota: self.quota.or(others.quota),
+        }
+    }
 }
 
 /// A publication under way.
@@ -349,6 +366,9 @@ pub(super) struct Record {
     pub has_mirror: bool,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u64,
+    /// What has been set while it had heard of no mirror. That outranks an earlier release's pending settings.
+    #[serde(default, skip_serializing_if = "Settings::is_empty")]
+    pub stated: Settings,
     /// The versions up to this one have had a successor that was allowed to be smaller.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub shrunk_through: u64,
@@ -394,6 +414,9 @@ impl Record {
     }
 
     pub fn apply(&mut self, cx: &Context, settings: Settings) {
+        if self.is_mirrored && !self.has_heard_of_mirror() {
+            self.stated = settings.or(self.stated);
+        }
         if settings.is_public == Some(true) {
             self.opened_in = cx.restored_in();
         }
@@ -406,7 +429,18 @@ impl Record {
         let (is_public, version) = (self.is_open(cx), self.mark(version));
         let is_suspended = self.is_public && !is_public;
         let used = used.saturating_add(self.spilt);
-        Dataset { name, is_public, is_suspended, versions, used, quota, is_mirrored, version }
+        let awaits_mirror = is_mirrored && !self.has_heard_of_mirror();
+        Dataset {
+            name,
+            is_public,
+            is_suspended,
+            versions,
+            used,
+            quota,
+            is_mirrored,
+            awaits_mirror,
+            version,
+        }
     }
 }
 

@@ -89,3 +89,18 @@ fn an_earlier_releases_mirror_closes_what_it_was_to_and_opens_nothing() {
         now(fabric.datasets().commit(run(&fabric, &draw(2, 9), 0))).unwrap();
     }
 }
+
+#[test]
+fn an_earlier_releases_mirror_is_awaited_and_undoes_no_later_setting() {
+    let later = Settings { quota: Some(1 << 30), ..PUBLIC };
+    let pending = Settings { quota: Some(1), ..PRIVATE };
+    for word in [Mirroring::Inherited { pending, is_partial: true }, Mirroring::Ended] {
+        let fabric = Memory::default();
+        let found = || now(fabric.datasets().resolve("obs", None)).unwrap();
+        now(fabric.datasets().commit(run(&fabric, &draw(1, 9), 0))).unwrap();
+        now(fabric.datasets().set("obs", later)).unwrap();
+        assert!(found().awaits_mirror);
+        order(&fabric, word);
+        assert!(found().is_public && found().quota == 1 << 30 && !found().awaits_mirror);
+    }
+}

@@ -133,3 +133,10 @@ fn a_run_that_changes_nothing_overtakes_too() {
         publish(&fabric, Read(tree(3, 22), None), 1).unwrap();
     }
 }
+
+#[test]
+fn a_tree_in_memory_takes_no_credentials() {
+    let secret = &b"format = 1\nkind = \"a client's credentials\"\ntoken = \"x\""[..];
+    let refusal = selvedge_dataset::Files::default().file("a/notes", secret).unwrap_err();
+    assert!(refusal.to_string().contains("a fabric's credentials"));
+}

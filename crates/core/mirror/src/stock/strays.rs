@@ -4,8 +4,13 @@ use super::{Batch, RECORDS, key_of};
 use crate::errand::{Edition, Errand, Survey};
 use crate::{FETCHES, Fault, Mirror};
 use alloc::{string::String, vec::Vec};
-use selvedge_dataset::Node;
+use selvedge_dataset::{Node, Version};
 use selvedge_role::{Flow, Result};
+
+/// Whether a version may have files that no origin has had. The first releases recorded no publisher.
+pub(crate) fn is_by_hand(version: &Version) -> bool {
+    version.publisher.is_some() && !version.is_of_a_mirror()
+}
 
 /// Some of those that must leave. If more must, another commit follows.
 pub(super) async fn in_the_way(

@@ -38,7 +38,12 @@ pub async fn ask<S: Store>(
     version: Option<u64>,
 ) -> selvedge_dataset::Result<Option<Dataset>> {
     match is_stranger {
-        true => datasets.resolve_public(name, version).await,
+        true => match datasets.resolve_public(name, version).await? {
+            Some(Dataset { awaits_mirror: true, .. }) => {
+                Box::pin(selvedge_mirror::settled(datasets, name, version)).await
+            }
+            found => Ok(found),
+        },
         // The catalog judges a named token.
         false => datasets.resolve(name, version).await.map(Some),
     }
