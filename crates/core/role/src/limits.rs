@@ -27,8 +27,9 @@ pub const TIMERS: u64 = 100_000;
 pub const FLOW_STEPS: usize = 1024;
 
 /// The JSON of the replies and steps' results in one such call, which every resumption reads again.
-/// Its arguments, effects and steps' inputs, which are written again, may take as much. Past either,
-/// the next step fails, and the call may then take a quarter more to undo its work.
+/// Its arguments, effects and steps' inputs, which are written again, may take as much, and a long text
+/// there counts a sixteenth at most. Past either, the next step fails, and the call may then take a
+/// quarter more to undo its work.
 pub const FLOW_BYTES: usize = 64 << 20;
 
 /// Longer error messages are cut here.

@@ -28,6 +28,7 @@ struct Selection {
 
 pub async fn show(gateway: &Gateway, head: &Parts, role: RoleId) -> Answer {
     let args = serde_json::json!(query::<Listing>(head)?).to_string().into();
+    super::settling::settle(gateway, head, role.clone()).await?;
     let invocation = Invocation { role, method: Control::Show.method().into(), args };
     let (_, shown) = gateway.peer.execute(Operation::Query(invocation)).await?.into_reply()?;
     Ok(unstored(reply::bytes(reply::JSON, shown?)))

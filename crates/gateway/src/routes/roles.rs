@@ -10,7 +10,7 @@ use hyper::header::HeaderName;
 use hyper::http::request::Parts;
 use selvedge_access::{Directory, Need};
 use selvedge_dataset::Catalog;
-use selvedge_role::Role;
+use selvedge_role::{Role, stamped};
 use selvedge_types::operation::{Invocation, Operation};
 use selvedge_types::token::Right;
 use selvedge_types::{MAX_MESSAGE_BYTES, RoleId};
@@ -69,16 +69,19 @@ pub async fn call(
     let is_query = right_for(gateway, &granted, &role, method) == Right::Read;
     let key = keys::of(head)?;
     let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
-    let invocation = Invocation { role, method: method.into(), args };
+    let mut invocation = Invocation { role, method: method.into(), args };
     let operation = if is_query {
         if has_stamp(head) {
-            Box::pin(settling::settle(gateway, invocation.role.clone())).await?;
+            Box::pin(settling::settle(gateway, head, invocation.role.clone())).await?;
         }
         Operation::Query(invocation)
     } else if given.is_stamped()
         || invocation.is_control()
         || [Catalog::KIND, Directory::KIND].contains(&invocation.role.kind())
     {
+        if let Some(stamp) = settling::stamp_of(head) {
+            stamped::tie(&gateway.registry, &mut invocation, stamp);
+        }
         // These kinds' methods publish, retire and revoke. What another kind's do, only its author knows.
         Box::pin(given.stamped()?.call(&gateway.peer, invocation, key)).await?
     } else {

@@ -32,8 +32,12 @@ pub fn any_port() -> SocketAddr {
 
 impl Fabric {
     pub async fn start() -> Fabric {
+        Fabric::start_with(Registry::stock()).await
+    }
+
+    pub async fn start_with(own: Registry) -> Fabric {
         let (authority, dir) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
-        let registry = Registry::stock()
+        let registry = own
             .with_role::<selvedge_access::Directory>()
             .with_role::<selvedge_dataset::Catalog>()
             .with_role::<selvedge_rollout::Rollout>();
@@ -102,8 +106,12 @@ impl Fabric {
     }
 
     pub fn gateway(&self) -> Gateway {
+        self.gateway_with(Registry::stock())
+    }
+
+    pub fn gateway_with(&self, registry: Registry) -> Gateway {
         let tokens = self.settings[0].credentials.tokens.clone();
-        Gateway::new(self.peers[0].handle.clone(), tokens, Registry::stock())
+        Gateway::new(self.peers[0].handle.clone(), tokens, registry)
     }
 
     pub fn open(&mut self, gateway: Gateway, tls: Option<Arc<rustls::ServerConfig>>) -> SocketAddr {

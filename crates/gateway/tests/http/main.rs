@@ -12,6 +12,7 @@ mod fuzz;
 mod late;
 mod lifecycle;
 mod public;
+mod settling;
 mod shares;
 mod stalled;
 mod starved;

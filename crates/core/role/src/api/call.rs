@@ -3,6 +3,7 @@
 use super::json::{self, Party};
 use super::outline::{self, Outline};
 use super::rounding::read_unrounded;
+use super::stored::texts;
 use crate::engine::custody::shape::Shape;
 use crate::{Error, Result, Stored};
 use alloc::string::{String, ToString};
@@ -20,6 +21,8 @@ pub struct Call<T> {
     is_query: bool,
     /// Whether it was built from the method's own signature.
     pub(crate) is_typed: bool,
+    /// Whether its argument has a foreign value.
+    pub(crate) has_foreign: bool,
     pub(crate) outline_argument: fn(&[u8]) -> Outline,
     /// The argument's records with unknown fields.
     pub(crate) shape: Option<Shape>,
@@ -102,7 +105,7 @@ impl Address {
     }
 
     fn encoded<T, A: Stored>(&self, method: &str, is_query: bool, args: &A) -> Call<T> {
-        let invocation = self.0.clone().and_then(|role| {
+        let encode = |role| {
             // The engine's own messages start with a sign, and no role may imitate them.
             if !method.starts_with(|c: char| c.is_alphabetic() || c == '_')
                 || method.len() > Invocation::MAX_METHOD_BYTES
@@ -111,9 +114,19 @@ impl Address {
             }
             let args = json::encode_message("the argument", args, Party::Program)?;
             Ok(Invocation { role, method: SmolStr::new(method), args })
-        });
+        };
+        let (invocation, reads) = texts::counting(|| self.0.clone().and_then(encode));
+        let (is_typed, has_foreign) = (false, reads.all > 0);
         let outline_argument = outline::of_json::<A>;
         let shape = invocation.as_ref().ok().and_then(|_| Shape::of_written(args));
-        Call { invocation, is_query, is_typed: false, outline_argument, shape, reply: PhantomData }
+        Call {
+            invocation,
+            is_query,
+            is_typed,
+            has_foreign,
+            outline_argument,
+            shape,
+            reply: PhantomData,
+        }
     }
 }

@@ -8,7 +8,7 @@ use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::json::usual_spelling;
 use crate::api::role::Handler;
-use crate::{Context, Control, Error, Reply, Result, State, StateKey, limits};
+use crate::{Context, Control, Error, Reply, Result, State, StateKey, limits, stamped};
 use core::cmp::Ordering;
 use selvedge_types::request::{CallId, Refusal, UNFIT_ARGUMENT, check_key, series_of};
 use selvedge_types::{Bytes, Generation};
@@ -66,7 +66,9 @@ impl Runner<'_> {
                 series(id).map_or(hash, |(_, number)| u64::from(number) << 32 | hash >> 32)
             })
         };
-        let request = digest(usual_spelling(args));
+        // A retry has another stamp, or none.
+        let (sent, _) = stamped::split(args);
+        let request = digest(usual_spelling(sent));
         // Running a read-only method twice does no harm, so it is not remembered.
         let handler = self.kind.handler(role, method, true);
         let is_read = matches!(handler, Ok(Handler::Read(_)));
@@ -76,7 +78,7 @@ impl Runner<'_> {
             && !self.cx.env.probe.bug("role-forgets-call-id")
         {
             // The first release remembered each call as it was spelt.
-            let is_same = seen.request == request || seen.request == digest(args);
+            let is_same = seen.request == request || seen.request == digest(sent);
             // A read is the same call only if an earlier build's method of that name wrote.
             if is_same || !is_read {
                 self.turn.mark = Some("role-call-repeated");

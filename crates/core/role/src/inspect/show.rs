@@ -7,7 +7,7 @@ use crate::engine::flows::Header;
 use crate::engine::layout::{self, Ledger, Space};
 use crate::engine::overlay::Span;
 use crate::engine::timers::Timer;
-use crate::{Json, Lifecycle, Result, State, reject};
+use crate::{Json, Lifecycle, Result, State, reject, stamped};
 use alloc::{collections::BTreeMap, string::String, vec::Vec};
 use core::ops::Bound::{Excluded, Included};
 use selvedge_types::{Bytes, RoleId};
@@ -28,10 +28,18 @@ pub fn show(
     #[crate::stored(crate = crate)]
     struct Arguments {
         limit: Option<u32>,
+        stamp: Option<u32>,
     }
-    let Arguments { limit, .. } = decode_arguments(args, Party::Outsider)?;
+    let Arguments { limit, stamp, .. } = decode_arguments(args, Party::Outsider)?;
     if state.is_empty() {
         return Err(reject(format_args!("{role} has no state, since no call has created it")));
+    }
+    if let Some(tie) = stamp.map(stamped::tie_of)
+        && firsts(state, Space::Flows, |_| Some(9))
+            .filter_map(|(_, header)| layout::unpack::<Header>(header)?.1.ok())
+            .any(|args| args.ends_with(&tie))
+    {
+        return Err(reject(stamped::IS_RUNNING));
     }
     let (ledger, lifecycle) = (Ledger::of(state), Lifecycle::of(state));
     let mut page = Page { state, limit: limit.unwrap_or(20) as usize, room: LISTED_BYTES };

@@ -199,8 +199,7 @@ build!(listed, Vec<u8>);
 build!(hashed, HashSet<u8>);
 
 #[test]
-#[should_panic(expected = "it was rewritten")]
-fn known_issue_a_list_that_an_old_build_reads_as_a_hash_set_is_reordered() {
+fn a_list_that_an_old_build_reads_as_a_hash_set_keeps_its_order() {
     assert_survives!(listed, hashed, vec![3, 1, 2]);
 }
 
@@ -208,8 +207,7 @@ build!(with_limit, BTreeMap<String, Option<u8>>);
 build!(without_limit, OldNote);
 
 #[test]
-#[should_panic(expected = "it was rewritten")]
-fn known_issue_an_old_build_drops_a_foreign_field_that_is_null() {
+fn an_old_build_keeps_a_foreign_field_that_is_null() {
     assert_survives!(
         with_limit,
         without_limit,

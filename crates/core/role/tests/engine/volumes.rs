@@ -19,12 +19,16 @@ impl Feed {
         way: u8,
         readers: u64,
     ) -> Result<(u64, Option<Error>)> {
-        let document = Arc::new(Value::from("x".repeat(1_000_000)));
+        // The quotes must not be taken for the text's end, nor the short texts for one long one.
+        let document = Arc::new(match way {
+            0 | 1 => Value::from(vec!["x".repeat(97); 10_000]),
+            _ => Value::from(format!("{}\"\\", "x".repeat(97)).repeat(9_901)),
+        });
         let numbers = Arc::new(vec![0u8; 500_000]);
         for reader in 0..readers {
             let taken = match way {
-                0 => cx.call(Feed::at("reader").take(document.clone())).await,
-                1 => cx.outside::<Value>("printer", &document).await.map(drop),
+                0 | 3 => cx.call(Feed::at("reader").take(document.clone())).await,
+                1 | 4 => cx.outside::<Value>("printer", &document).await.map(drop),
                 _ => cx.step_with("look", numbers.clone(), |_, _, _| Ok(())),
             };
             if let Err(error) = taken {
@@ -58,6 +62,16 @@ impl Feed {
         Ok(())
     }
 
+    pub async fn repeat(cx: Flow<'_, Self>, times: u8) -> Result {
+        let document = Arc::new(Value::from("x".repeat(1_000_000)));
+        for _ in 0..times {
+            cx.call(Feed::at("reader").take(document.clone())).await?;
+            COPIES.set(COPIES.get() + 1);
+            MOST_COPIES.set(MOST_COPIES.get().max(COPIES.get()));
+        }
+        Ok(())
+    }
+
     pub fn forbid(&self) -> Result {
         Err(Error::Forbidden("x".repeat(1 << 20)))
     }
@@ -83,10 +97,10 @@ fn a_fan_out_ends_or_is_told_of_its_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the fan-out has failed")]
-fn known_issue_one_long_text_for_many_roles_counts_each_time() {
-    let (reached, _) = world().call(Feed::at("a").publish(0, 72)).unwrap();
-    assert_eq!(reached, 72, "the fan-out has failed");
+fn one_long_text_reaches_many_roles_or_resources() {
+    for way in [3, 4] {
+        assert_eq!(world().call(Feed::at("a").publish(way, 72)), Ok((72, None)), "way {way}");
+    }
 }
 
 #[test]
@@ -98,6 +112,7 @@ fn a_long_replay_is_timed_in_laps() {
         Ok(())
     });
     world.call(Feed::at("a").copy(40)).unwrap();
+    world.call(Feed::at("a").repeat(40)).unwrap();
     assert!(MOST_COPIES.get() <= 17, "{}", MOST_COPIES.get());
 }
 

@@ -20,6 +20,9 @@ const MOST_FIELDS: usize = 256;
 /// So many bytes of a text or a chunk are hashed in the time that one of JSON is written.
 const HASHED_BYTES: usize = 256;
 
+/// So many bytes of a long text count as one of other JSON, which is as much slower to write.
+pub(crate) const COPIED_BYTES: usize = 16;
+
 /// The sums of a value.
 #[derive(Default)]
 pub struct Outline {
@@ -176,6 +179,8 @@ pub enum Given<'a> {
     Nothing,
     /// A value.
     Value(Outline),
+    /// A value that each replay also writes as this JSON.
+    Written(Outline, &'a [u8]),
     /// A call's argument, and how its type outlines it.
     Json(&'a [u8], fn(&[u8]) -> Outline),
 }
@@ -194,29 +199,38 @@ impl Digest {
     }
 }
 
-impl Given<'_> {
+impl<'a> Given<'a> {
     pub(crate) fn value(value: &impl Stored) -> Self {
         Given::Value(Outline::of(value))
     }
 
-    /// The same for one that each replay also writes as `json`.
-    pub(crate) fn written(value: &impl Stored, json: &[u8]) -> Self {
-        Given::Value(Outline { bytes: json.len(), ..Outline::of(value) })
+    pub(crate) fn written(value: &impl Stored, json: &'a [u8]) -> Self {
+        Given::Written(Outline::of(value), json)
     }
 
-    /// What it costs each replay, in bytes of JSON.
+    /// What it counts against its call's limit.
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Given::Json(json, _) | Given::Written(_, json) => {
+                json.len() - long_text_bytes(json) / COPIED_BYTES * (COPIED_BYTES - 1)
+            }
+            _ => self.bytes(),
+        }
+    }
+
+    /// The most that it costs each replay, in bytes of JSON.
     pub(crate) fn bytes(&self) -> usize {
         match self {
             Given::Nothing => 0,
             Given::Value(outline) => outline.bytes,
-            Given::Json(json, _) => json.len(),
+            Given::Json(json, _) | Given::Written(_, json) => json.len(),
         }
     }
 
     pub(crate) fn digest(&self) -> Option<Digest> {
         let sums = match self {
             Given::Nothing => return None,
-            Given::Value(outline) => outline.sums(),
+            Given::Value(outline) | Given::Written(outline, _) => outline.sums(),
             Given::Json(json, outline) => outline(json).sums(),
         };
         Some(Digest { text: self.text(), sums })
@@ -226,7 +240,9 @@ impl Given<'_> {
     pub(crate) fn difference(&self, recorded: &Digest) -> Option<&'static str> {
         match self {
             Given::Nothing => None,
-            Given::Value(outline) => outline.difference(&recorded.sums),
+            Given::Value(outline) | Given::Written(outline, _) => {
+                outline.difference(&recorded.sums)
+            }
             Given::Json(..) if self.text() == recorded.text => None,
             Given::Json(json, outline) => outline(json).difference(&recorded.sums),
         }
@@ -236,6 +252,25 @@ impl Given<'_> {
         let Given::Json(json, _) = self else { return None };
         Some(Mark::Text.hash(0, json).to_le_bytes())
     }
+}
+
+/// How much of `json` is in long strings.
+fn long_text_bytes(json: &[u8]) -> usize {
+    const LONG: usize = 256;
+    let json = (json.len() > LONG).then(|| str::from_utf8(json).ok()).flatten().unwrap_or_default();
+    let (mut all, mut open) = (0, None);
+    for (at, _) in json.match_indices('"') {
+        let is_escaped = json[..at].bytes().rev().take_while(|it| *it == b'\\').count() % 2 == 1;
+        match open {
+            None => open = Some(at),
+            Some(_) if is_escaped => {}
+            Some(start) => {
+                all += if at - start > LONG { at - start } else { 0 };
+                open = None;
+            }
+        }
+    }
+    all
 }
 
 /// Outlines the JSON that an `A` was written as.

@@ -3,9 +3,10 @@
 extern crate std;
 
 use super::bare::{fields_within, without_rest};
-use super::loss::{Shuffled, find_loss};
+use super::loss::{Shuffled, dropped_nulls, find_loss};
 use super::rest::Visit;
 use super::text::Text;
+use super::texts::{self, Change};
 use super::{Closed, Stored};
 use crate::api::json::Spelling;
 use crate::api::sorted::Sorted;
@@ -95,34 +96,71 @@ where
 {
     let Text(read) = Text::deserialize(from)?;
     let value: T = serde_json::from_str(read.get()).map_err(Error::custom)?;
-    let written = serde_json::to_string(&value).map_err(Error::custom)?;
-    let loss = (written != read.get()).then(|| find_rewrite(&value, read.get(), &written));
-    loss.flatten().map_or(Ok(value), |why| Err(Error::custom(why)))
+    let (read, written) = (read.get(), write(&value).map_err(Error::custom)?);
+    let (spelling, differs) = (SPELLING.get(), written != read);
+    let mut is_shuffled = false;
+    if differs {
+        is_shuffled =
+            texts::unnoted(|| check_rewrite(&value, read, &written)).map_err(Error::custom)?;
+    }
+    texts::note(core::any::type_name::<T>(), read, &written, || {
+        (differs && spelling == Spelling::Exact).then_some(())?;
+        find_dropped_null::<T>(read, &written).or(is_shuffled.then_some(Change::Form))
+    });
+    Ok(value)
 }
 
-/// Says how `written` differs from `read`, which gave `value`. Order counts unless the type has none.
-fn find_rewrite<T: Serialize + DeserializeOwned>(
+fn write(value: &impl Serialize) -> serde_json::Result<String> {
+    serde_json::to_string(&Sorted(value))
+}
+
+fn rewrite<T: Serialize + DeserializeOwned>(json: &str) -> Option<String> {
+    write(&serde_json::from_str::<T>(json).ok()?).ok()
+}
+
+/// A type does not know a field if it takes any value there, and writes none.
+fn find_dropped_null<T: Serialize + DeserializeOwned>(read: &str, written: &str) -> Option<Change> {
+    /// Any further field is taken to be unknown.
+    const TRIES: usize = 64;
+    let mut change = None;
+    for (tried, (name, odd)) in dropped_nulls(read, written).enumerate() {
+        if tried >= TRIES || rewrite::<T>(&odd).is_some_and(|it| it.len() == written.len()) {
+            return Some(Change::UnknownNull(name));
+        }
+        change = Some(Change::Form);
+    }
+    change
+}
+
+/// Says what `written` has lost of `read`, which gave `value`. Order counts unless the type has none,
+/// and then this says whether that differs.
+fn check_rewrite<T: Serialize + DeserializeOwned>(
     value: &T,
     read: &str,
     written: &str,
-) -> Option<String> {
+) -> Result<bool, String> {
     /// A hash table of two keeps its order so often about once in 2^64 times.
     const TRIES: usize = 64;
     let spelling = SPELLING.get();
     let loss = |from: &str, shuffled| find_loss(from, written, spelling, shuffled);
     if spelling == Spelling::Free {
-        return loss(read, Shuffled::Elements);
+        return loss(read, Shuffled::Elements).map_or(Ok(false), Err);
     }
-    let shuffled = if may_have_hash_set(value) { Shuffled::Elements } else { Shuffled::Fields };
-    loss(read, shuffled)?;
+    if loss(read, Shuffled::Fields).is_none() {
+        return Ok(false);
+    }
+    let Some(why) = loss(read, Shuffled::Elements).or_else(|| {
+        (!may_have_hash_set(value)).then(|| "its type would write it again in another order".into())
+    }) else {
+        return Ok(true);
+    };
     if loss(read, Shuffled::Characters).is_some() {
-        return loss(read, Shuffled::Elements);
+        return Err(why);
     }
     // A table that the type hides, as in a string, shows by giving another order for the same JSON.
-    let again = || serde_json::to_string(&serde_json::from_str::<T>(read).ok()?).ok();
-    let varies =
-        (0..TRIES).filter_map(|_| again()).any(|it| it != written && loss(&it, shuffled).is_some());
-    (!varies).then(|| "its type would write it again in another order".into())
+    let mut again = (0..TRIES).filter_map(|_| rewrite::<T>(read));
+    let varies = again.any(|it| it != written && loss(&it, Shuffled::Fields).is_some());
+    varies.then_some(true).ok_or(why)
 }
 
 /// [`Sorted`] writes each hash table as raw JSON.

@@ -3,6 +3,7 @@
 use crate::api::json::Spelling;
 use crate::api::tree::Node;
 use alloc::{collections::BTreeMap, format, string::String, vec::Vec};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What may be in another order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +37,41 @@ pub(super) fn find_loss(
             format!("its type would not write element {index} again, at {path}.")
         }
     })
+}
+
+/// For each field that is `null` more often in `read` than in `written`: its name, and `read` with
+/// a value there that few types take.
+pub(super) fn dropped_nulls(read: &str, written: &str) -> impl Iterator<Item = (String, String)> {
+    let nulls = |json: &str| {
+        let mut found = Nulls::new();
+        let root = read.contains("null").then(|| Node::parse(json.as_bytes())).flatten();
+        root.inspect(|root| find_nulls(root, 0, json, &mut found));
+        found
+    };
+    let kept = nulls(written);
+    nulls(read).into_iter().filter_map(move |(path, (name, offsets))| {
+        (kept.get(&path).map_or(0, |(_, it)| it.len()) < offsets.len()).then_some(())?;
+        let (mut odd, mut done) = (String::new(), 0);
+        for offset in offsets {
+            odd.extend([&read[done..offset], r#"[{"":[]}]"#]);
+            done = offset + "null".len();
+        }
+        Some((name, odd + &read[done..]))
+    })
+}
+
+/// A field's name and where it is `null`, by the hash of the names that lead to it.
+type Nulls = BTreeMap<u64, (String, Vec<usize>)>;
+
+fn find_nulls(node: &Node, path: u64, whole: &str, found: &mut Nulls) {
+    for part in &node.parts {
+        let path = xxh3_64_with_seed(part.name.as_bytes(), path);
+        if node.is_object() && part.text == "null" {
+            let first = || (part.name.trim_matches('"').into(), Vec::new());
+            found.entry(path).or_insert_with(first).1.push(part.offset_in(whole));
+        }
+        find_nulls(part, path, whole, found);
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -7,10 +7,43 @@ pub(crate) mod foreign;
 #[cfg(feature = "std")]
 mod hosted;
 #[cfg(feature = "std")]
+mod likeness;
+#[cfg(feature = "std")]
 mod loss;
 pub(crate) mod rest;
 mod standard;
 mod text;
+#[cfg(feature = "std")]
+pub(crate) mod texts;
+
+/// No type is foreign without `std`.
+#[cfg(not(feature = "std"))]
+pub(crate) mod texts {
+    use alloc::{string::String, vec::Vec};
+    pub(crate) use unnoted as noting;
+
+    #[derive(Default)]
+    pub(crate) struct Reads {
+        pub all: u64,
+        pub inexact: u64,
+    }
+
+    pub(crate) fn counting<T>(work: impl FnOnce() -> T) -> (T, Reads) {
+        (work(), Reads::default())
+    }
+
+    pub(crate) fn unnoted<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    pub(crate) fn keep<'r, T>(
+        _: &T,
+        json: Vec<u8>,
+        _: impl FnOnce() -> Option<&'r [u8]>,
+    ) -> Result<Vec<u8>, String> {
+        Ok(json)
+    }
+}
 
 use super::outline::Outline;
 use serde::{Serialize, de::DeserializeOwned};

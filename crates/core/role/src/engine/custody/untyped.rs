@@ -4,10 +4,12 @@
 //! whether those are a newer build's or a client's, so they are neither passed on nor dropped.
 
 use super::shape::{Record, Shape};
-use crate::api::json::Party;
+use crate::api::error::within;
+use crate::api::json::{Party, mark_exact};
+use crate::api::stored::texts;
 use crate::api::tree::Node;
 use crate::engine::undo::Stop;
-use crate::{Call, Context, Error, Result, Stored};
+use crate::{Call, Context, Error, Result, Stored, limits};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::Bytes;
 use selvedge_types::operation::Invocation;
@@ -29,16 +31,24 @@ impl Context<'_> {
     /// sends none that it could not take itself.
     pub(crate) fn hand_out<T>(&self, call: &Call<T>) -> Result<Invocation> {
         let (mut to, mut shape) = (call.invocation.clone()?, call.shape.clone());
-        if !call.is_typed
-            && let Some(changed) = self.check_untyped(&to, shape.as_ref())?
-        {
-            // Its records may not arrive whole, so they don't count as sent.
-            (to.args, shape) = (changed, None);
+        let mut has_foreign = call.has_foreign;
+        if !call.is_typed {
+            let (changed, reads) = texts::counting(|| self.check_untyped(&to, shape.as_ref()));
+            has_foreign = reads.all > 0;
+            if let Some(changed) = changed? {
+                // Its records may not arrive whole, so they don't count as sent.
+                (to.args, shape) = (changed, None);
+            }
         }
         // Such a call tells the role nothing that it lacks.
         let is_reminder = to.role == *self.env.role && matches!(&to.args[..], b"{}" | b"null");
         if !is_reminder {
             self.note_sent(&to.args, shape.as_ref());
+        }
+        if has_foreign && to.args.first() != Some(&UNCHECKED) {
+            // A build that lacks the kind can't tell that any version of it is later.
+            to.args = mark_exact(&to.args, self.registry.version_of(&to.role).unwrap_or(u32::MAX));
+            within("the argument", to.args.len(), limits::MESSAGE_BYTES)?;
         }
         Ok(to)
     }
@@ -57,7 +67,8 @@ impl Context<'_> {
         let changed = known_parameters(&to.args, &known);
         let args = changed.as_ref().unwrap_or(&to.args);
         // Raw JSON may spell a foreign value as freely as a client.
-        Ok(if (method.check_argument)(args).is_ok() { changed } else { Some(unchecked(args)) })
+        let (checked, reads) = texts::counting(|| (method.check_argument)(&mark_exact(args, 0)));
+        Ok(if checked.is_ok() && reads.inexact == 0 { changed } else { Some(unchecked(args)) })
     }
 
     /// An async method gets `reply`, read from `json`, to an untyped call of this method.
