@@ -10,7 +10,7 @@ use selvedge_chunks::Notice;
 use selvedge_holder::caller::Caller;
 use selvedge_holder::local_store::{Admitted, LocalStore, Pinned};
 use selvedge_holder::replication::{
-    self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, SlowReads, Step,
+    self, EarlySeals, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, SlowReads, Step,
 };
 use selvedge_holder::upcalls::{QuorumCheck, Upcalls};
 use selvedge_net::Remotes;
@@ -28,7 +28,7 @@ use selvedge_serve::serving::{Put, Serving};
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
-use selvedge_types::{Bytes, Cx, Hash, OpId, PeerId, SlotId, Time, TrustLevel, ViewVersion};
+use selvedge_types::{Bytes, Cx, Hash, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{Member, MemberRequest, View};
 
 pub struct DataPlane {
@@ -45,6 +45,7 @@ pub struct DataPlane {
     pace: Pace,
     pulls: Pulls,
     exports: Exports,
+    early_seals: EarlySeals,
     slow_reads: SlowReads,
     serving: Serving,
     lookups: Lookups,
@@ -78,6 +79,7 @@ impl DataPlane {
             pace: Pace::default(),
             pulls: Pulls::new(),
             exports: Exports::default(),
+            early_seals: EarlySeals::default(),
             slow_reads: SlowReads::default(),
             serving: Serving::default(),
             lookups: Lookups::default(),
@@ -106,9 +108,6 @@ impl DataPlane {
     /// Takes up the peer's slots.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) {
         let is_first = admitted.is_first();
-        if admitted.stopped_by.is_some() && admitted.trust_level == TrustLevel::Trusted {
-            self.anti_entropy.on_planned_return();
-        }
         let entered = self.store.admit(cx, me, admitted);
         self.health.backlog.on_epoch(&self.store, &entered, !is_first);
         self.enter(cx, &entered, false);
@@ -160,6 +159,7 @@ impl DataPlane {
             self.anti_entropy.compare_all(cx, &self.store);
         }
         self.deletion.enter(&mut self.store, slots);
+        self.early_seals.on_view(&self.store, slots);
         self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, slots, skipped);
         self.anti_entropy.take_trusted();
     }
@@ -361,6 +361,7 @@ impl DataPlane {
         let stored = match step {
             Step::Seal(generation) => {
                 self.anti_entropy.hurry(cx, store, store.slot_of(&role));
+                self.early_seals.note(store, &claim, generation);
                 return replication::on_append(cx, store, pulls, claim, generation, None);
             }
             Step::Append { generation, after, records } => {
@@ -525,6 +526,7 @@ impl DataPlane {
         }
         for slot in self.anti_entropy.take_trusted() {
             self.store.on_caught_up();
+            self.early_seals.take(cx, &mut self.store, &mut self.pulls, slot);
             let (owners, mut ocx) = self.owners();
             owners.wake_slot(cx, &mut ocx, slot);
         }

@@ -210,6 +210,11 @@ impl Slots {
         self.behind.contains(&slot)
     }
 
+    /// Whether that is so for any slot.
+    pub fn is_behind_in_any(&self) -> bool {
+        !self.behind.is_empty()
+    }
+
     /// A trusted holder among two more that are up gains nothing from being caught up, unless it
     /// waits to settle.
     pub fn must_catch_up(&self, slot: SlotId) -> bool {

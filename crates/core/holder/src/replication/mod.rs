@@ -16,7 +16,9 @@ use alloc::vec::Vec;
 pub use export::Exports;
 pub use pull::Pulls;
 pub use reads::{Inquiry, SlowReads, on_inquiry};
-pub use replica::{OwnerClaim, greet_heirs, on_append, on_direct_reply, report, witness};
+pub use replica::{
+    EarlySeals, OwnerClaim, greet_heirs, on_append, on_direct_reply, report, witness,
+};
 use selvedge_types::net::{Endpoint, Manner, Message, Protocol};
 use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};
@@ -85,17 +87,20 @@ pub struct DirectReply {
 impl Message for ReplicationMessage {
     const PROTOCOL: Protocol = Protocol::Replication;
 
-    /// One reordered frame would abort a role's copy.
+    /// One reordered frame would abort a role's copy. But nothing follows a stream's first fetch until
+    /// that is answered, and most streams end there.
     fn manner(&self) -> Manner {
         match self.step {
-            Step::Seal(_) | Step::Append { .. } => Manner::Asks,
+            Step::Seal(_) | Step::Append { .. } | Step::Fetch(Fetch { number: 0, .. }) => {
+                Manner::Asks
+            }
             Step::DirectReply(_)
             | Step::State { .. }
             | Step::Crowded { .. }
-            | Step::Full { .. } => Manner::Tells,
-            Step::NotReady | Step::Fetch(_) | Step::Slice(_) | Step::AskRoom | Step::Room(_) => {
-                Manner::Ordered
-            }
+            | Step::Full { .. }
+            | Step::NotReady
+            | Step::Slice(Slice { number: 0, .. }) => Manner::Tells,
+            Step::Fetch(_) | Step::Slice(_) | Step::AskRoom | Step::Room(_) => Manner::Ordered,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{DirectReply, Pulls, ReplicationMessage, Step};
 use crate::local_store::{LocalStore, Pos, Record};
-use alloc::vec::Vec;
+use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::net::{Lane, Urgent};
 use selvedge_types::request::{Answer, Refusal, Response};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, SlotId, ViewVersion};
@@ -20,6 +20,41 @@ pub struct OwnerClaim<'a> {
     pub role: &'a RoleId,
     /// The epoch of the role's slot at the owner.
     pub epoch: ViewVersion,
+}
+
+/// Seals that came before their slot was trusted. Each is taken as soon as that is, as if it had been
+/// slow to arrive, so that its owner need not ask again.
+#[derive(Default)]
+pub struct EarlySeals(BTreeMap<SlotId, Vec<(RoleId, PeerId, Generation)>>);
+
+impl EarlySeals {
+    /// Keeps the seal if it is one of those.
+    pub fn note(&mut self, store: &LocalStore, claim: &OwnerClaim, generation: Generation) {
+        let slot = store.slot_of(claim.role);
+        if store.slots.get(slot).is_some() && store.trusted_slot(slot).is_none() {
+            let seals = self.0.entry(slot).or_default();
+            seals.retain(|(role, ..)| role != claim.role);
+            if seals.len() < MOST_GREETINGS {
+                seals.push((claim.role.clone(), claim.owner, generation));
+            }
+        }
+    }
+
+    /// The slots have entered a new epoch, in which their owners ask again.
+    pub fn on_view(&mut self, store: &LocalStore, entered: &[SlotId]) {
+        self.0.retain(|slot, _| store.slots.get(*slot).is_some() && !entered.contains(slot));
+    }
+
+    /// Takes and answers those of a slot that has become trusted.
+    pub fn take(&mut self, cx: &mut Cx, store: &mut LocalStore, pulls: &mut Pulls, slot: SlotId) {
+        for (role, owner, generation) in self.0.remove(&slot).unwrap_or_default() {
+            if store.replicas.fetch_later(&role) {
+                cx.mark("replica-takes-early-seal");
+                let claim = OwnerClaim { owner, role: &role, epoch: store.epoch(slot) };
+                on_append(cx, store, pulls, claim, generation, None);
+            }
+        }
+    }
 }
 
 /// Takes a seal, with the records that come with it, and answers.
@@ -119,6 +154,7 @@ fn send_state(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId, is
                 false => store.send_after(cx, replica.lsn, to, &state),
             }
         }
+        None if is_urgent => cx.send(to, Lane::Data, &Urgent(message(Step::NotReady))),
         None => cx.send(to, Lane::Data, &message(Step::NotReady)),
     }
 }

@@ -26,6 +26,7 @@ mod mutate;
 mod orders;
 mod refusals;
 mod restores;
+mod returns;
 mod revoking;
 mod roles;
 mod rot;

@@ -92,6 +92,7 @@ impl AntiEntropy {
             );
             if is_last {
                 // The link is open now, and the questions share a packet with the answers.
+                self.on_asked(cx, store, from);
                 self.ask_all(cx, store, from, asking::interval(store));
             } else {
                 self.unanswered.batches.push_front((from, questions, number));

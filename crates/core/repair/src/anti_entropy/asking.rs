@@ -1,17 +1,18 @@
 //! When rounds begin, and when their questions are asked and asked again.
 
-use super::flow::BatchNumber;
+use super::flow::{BatchNumber, Haste};
 use super::initial_rounds::InitialRounds;
-use super::report::{AntiEntropyMessage, Question};
+use super::report::{AntiEntropyMessage, Question, URGENT_ROLES};
 use super::{AntiEntropy, Progress, Round, is_ending_move, is_moving, must_catch_up};
 use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
+use core::cell::RefCell;
 use selvedge_holder::local_store::LocalStore;
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
 use selvedge_net::Remotes;
 use selvedge_types::net::Lane;
-use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time, TrustLevel};
 
 /// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
 /// a small fabric one view changes every slot, and comparing them all at once would hold up the
@@ -28,9 +29,9 @@ const MATES_PER_TURN: usize = 7;
 const RECOVERY_SLOWDOWN: u32 = 10;
 /// The same for a late peer's rests.
 const LATE_RECOVERY_SLOWDOWN: u32 = 4;
-/// The pace suits a fabric in which all peers ask. After an orderly stop of at most one member in
-/// so many, those ask so many times faster, which costs their fellows no more.
-const FEW_RETURN: u32 = 10;
+/// A peer that has come back takes its turns so many times closer together, however late anybody is.
+/// That is one small exchange with each fellow, and the peer is not ready before the last.
+const RETURN_SPEEDUP: u32 = 2;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
 /// of slots, and the questions of many steps in one message would hold up the requests behind it.
 const FULL_INTERVAL_ROSTER: u32 = 32;
@@ -42,15 +43,17 @@ const LATE_PROBES: Backoff = Backoff::new(Duration::from_secs(5), 2);
 /// The time between one fellow's turn and the next.
 pub(super) fn interval(store: &LocalStore) -> Duration {
     let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
-    store.tuning.question_interval * members / FULL_INTERVAL_ROSTER
+    let speedup = if store.slots.is_behind_in_any() { RETURN_SPEEDUP } else { 1 };
+    store.tuning.question_interval * members / FULL_INTERVAL_ROSTER / speedup
 }
 
-/// Whether this process has yet to catch up since its start, and few others are away or catching up.
-fn returns_among_few(store: &LocalStore) -> bool {
-    let (view, me) = (&store.view, store.me().and_then(|me| store.view.member(me)));
-    let unsettled = view.members().filter(|(_, it)| !it.is_up() || it.is_returning());
-    me.is_some_and(|it| it.is_returning() && it.since == it.admitted)
-        && unsettled.count() * FEW_RETURN as usize <= view.roster_len()
+/// Whether the slot is in doubt after a restart, and its fellows' reports are likely to be short.
+fn is_quickly_trusted(store: &LocalStore, slot: SlotId) -> bool {
+    store.slots.get(slot).is_some_and(|held| held.trust_in_all() == TrustLevel::Doubted)
+        && store
+            .replicas
+            .contents(slot)
+            .is_none_or(|it| it.roles.iter().nth(URGENT_ROLES).is_none())
 }
 
 /// How long a round waits for answers, after this many retries.
@@ -133,8 +136,10 @@ impl AntiEntropy {
     /// Sends as many of the questions that are still listed as the fellows' windows have room for.
     pub(super) fn send_questions(&mut self, cx: &mut Cx, store: &LocalStore) {
         let now = cx.now;
+        let rounds = RefCell::new(&mut self.rounds);
         let mut question = |fellow, slot, number| {
-            let (held, round) = (store.slots.get(slot)?, self.rounds.get_mut(&slot)?);
+            let mut rounds = rounds.borrow_mut();
+            let (held, round) = (store.slots.get(slot)?, rounds.get_mut(&slot)?);
             let (_, progress @ Progress::Listed) =
                 round.sources.iter_mut().find(|(peer, _)| *peer == fellow)?
             else {
@@ -148,15 +153,35 @@ impl AntiEntropy {
         };
         // In a small fabric many questions share each message.
         let is_large = store.view.roster_len() > cx.probe.scale.near_links;
-        let can_wait = |slot| is_large && store.wholly_trusted_slot(slot).is_some();
-        while let Some((fellow, number, batch)) = self.flow.next(now, can_wait, &mut question) {
+        // The loss of an urgent datagram goes unnoticed, so every second try is an ordinary one.
+        let is_due = |slot| rounds.borrow().get(&slot).is_some_and(|it| it.retries % 2 == 0);
+        let haste = |slot| match store.wholly_trusted_slot(slot) {
+            Some(_) if is_large => Haste::Quiet,
+            None if is_quickly_trusted(store, slot) && is_due(slot) => Haste::Urgent,
+            _ => Haste::Ordinary,
+        };
+        while let Some((fellow, number, batch)) = self.flow.next(now, haste, &mut question) {
             store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::Questions(batch, number));
         }
     }
 
     /// `fellow` has answered a batch, so the questions of earlier ones are asked again.
     pub(super) fn on_answer(&mut self, cx: &mut Cx, fellow: PeerId, number: BatchNumber) {
-        for slot in self.flow.on_answer(cx.now, fellow, number) {
+        let lost = self.flow.on_answer(cx.now, fellow, number);
+        self.ask_again(cx, fellow, lost, number);
+    }
+
+    /// `fellow` asks something itself. If it has only now taken up its slots, it has dropped the
+    /// questions that waited too long for that.
+    pub(super) fn on_asked(&mut self, cx: &mut Cx, store: &LocalStore, fellow: PeerId) {
+        let lost = self.flow.give_up_urgent(cx.now, fellow, store.tuning.timeout);
+        self.ask_again(cx, fellow, lost, BatchNumber::MAX);
+        self.flow.probe(cx.now, fellow, Backoff::new(store.tuning.timeout, 0));
+    }
+
+    /// Repeats those of the questions about `lost` that were last asked before batch `number`.
+    fn ask_again(&mut self, cx: &mut Cx, fellow: PeerId, lost: Vec<SlotId>, number: BatchNumber) {
+        for slot in lost {
             let Some(round) = self.rounds.get_mut(&slot) else { continue };
             for (_, progress) in round.sources.iter_mut().filter(|(peer, _)| *peer == fellow) {
                 if matches!(progress, Progress::Asked(earlier) if *earlier < number) {
@@ -206,8 +231,8 @@ impl AntiEntropy {
             ((store.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
-        let haste = if self.follows_stop && returns_among_few(store) { FEW_RETURN } else { 1 };
-        let interval = interval(store) * slowdown / haste;
+        let has_returned = store.slots.is_behind_in_any();
+        let interval = interval(store) * if has_returned { 1 } else { slowdown };
         let me = store.me().unwrap_or(PeerId(0));
         let site_of = |peer| store.view.member(peer).map(|member| member.site);
         while let Some(fellow) = self.queue.turn(cx.now, me) {
@@ -217,8 +242,8 @@ impl AntiEntropy {
             for fellow in [fellow].into_iter().chain(mates) {
                 self.ask_all(cx, store, fellow, interval);
                 let rest = remotes.rest(cx.now, &store.view, fellow);
-                let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 } / haste;
-                if rest > interval {
+                let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 };
+                if rest > interval && !has_returned {
                     cx.mark("level-spares-overloaded");
                     self.queue.rest(cx.now, rest - interval);
                     break;
@@ -315,6 +340,7 @@ impl AntiEntropy {
                 true => LATE_PROBES,
                 false => Backoff::new(store.tuning.resend, 3),
             };
+            self.flow.give_up_urgent(cx.now, *peer, retry_wait(store, 0));
             self.flow.probe(cx.now, *peer, probes);
             match progress {
                 Progress::Taking { .. } if pulls.has_long_queue() => {}

@@ -18,15 +18,29 @@ const QUESTIONS_PER_BATCH: u64 = 2048;
 const QUEUE: Duration = Duration::from_millis(5);
 
 /// So many questions fit one datagram, and so do their reports unless those list something.
-const QUIET_QUESTIONS: usize = 12;
+const FEW_QUESTIONS: usize = 12;
 
-/// Rises with each of a peer's batches.
+/// Rises with each of a peer's batches. Its last two bits are the batch's [`Haste`].
 pub type BatchNumber = u64;
 
-/// Whether a batch and its answer may lie unread until their receivers next look. Waking a peer
-/// costs more than a few questions do.
-pub fn is_quiet(number: BatchNumber) -> bool {
-    !number.is_multiple_of(2)
+/// How soon a batch and its answer are read. Only a small one is other than ordinary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    Ordinary,
+    /// When their receivers next look. Waking a peer costs more than a few questions do.
+    Quiet,
+    /// Before any request that waits.
+    Urgent,
+}
+
+impl Haste {
+    pub fn of(number: BatchNumber) -> Haste {
+        match number % 4 {
+            1 => Haste::Quiet,
+            2 => Haste::Urgent,
+            _ => Haste::Ordinary,
+        }
+    }
 }
 
 struct Batch {
@@ -91,6 +105,24 @@ impl Flow {
         self.lines.get(&fellow).is_some_and(|line| line.probes > 0)
     }
 
+    /// Gives up the fellow's batches if they are urgent, and it has been silent for `wait`. No queue
+    /// explains that, and asking again costs no more than a probe.
+    pub fn give_up_urgent(&mut self, now: Time, fellow: PeerId, wait: Duration) -> Vec<SlotId> {
+        let is_urgent = |batch: &Batch| Haste::of(batch.number) == Haste::Urgent;
+        let mut lost = Vec::new();
+        if let Some(line) = self.lines.get_mut(&fellow)
+            && now - line.active_at >= wait
+            && line.unanswered.iter().all(is_urgent)
+        {
+            for batch in line.unanswered.drain(..) {
+                line.window.release(batch.flight);
+                lost.extend(batch.slots);
+            }
+            self.stirred.insert(fellow);
+        }
+        lost
+    }
+
     /// Has an empty batch sent, if the fellow owes an answer and has been quiet for its next wait.
     pub fn probe(&mut self, now: Time, fellow: PeerId, waits: Backoff) {
         if let Some(line) = self.lines.get_mut(&fellow)
@@ -123,11 +155,11 @@ impl Flow {
     }
 
     /// The next batch to send. `question` makes the question about a slot, unless none is needed now.
-    /// A small batch is quiet if each of its slots `can_wait`.
+    /// `haste` is what a slot asks for.
     pub fn next<Q>(
         &mut self,
         now: Time,
-        can_wait: impl Fn(SlotId) -> bool,
+        haste: impl Fn(SlotId) -> Haste,
         mut question: impl FnMut(PeerId, SlotId, BatchNumber) -> Option<Q>,
     ) -> Option<(PeerId, BatchNumber, Vec<Q>)> {
         // An emptied set keeps a node, which `first` would fetch after every batch of inputs.
@@ -135,7 +167,7 @@ impl Flow {
             && let Some(&fellow) = self.stirred.first()
         {
             if let Some(line) = self.lines.get_mut(&fellow) {
-                let number = (self.batches | 1) + 1 + u64::from(line.can_wait(&can_wait));
+                let number = (self.batches | 3) + 1 + line.haste(&haste) as u64;
                 if let Some(batch) = line.next(now, number, |slot| question(fellow, slot, number)) {
                     self.batches = number;
                     return Some((fellow, number, batch));
@@ -152,11 +184,18 @@ impl Flow {
 }
 
 impl FellowQueue {
-    fn can_wait(&self, can_wait: impl Fn(SlotId) -> bool) -> bool {
-        !self.is_troubled
-            && self.unanswered.iter().all(|batch| is_quiet(batch.number))
-            && self.waiting.len() <= QUIET_QUESTIONS
-            && self.waiting.iter().all(|&(is_calm, slot)| is_calm && can_wait(slot))
+    fn haste(&self, of_slot: impl Fn(SlotId) -> Haste) -> Haste {
+        let wanted = match self.waiting.iter() {
+            _ if self.is_troubled || self.waiting.len() > FEW_QUESTIONS => Haste::Ordinary,
+            all if all.clone().any(|&(_, slot)| of_slot(slot) == Haste::Urgent) => Haste::Urgent,
+            mut all => match all.all(|&(is_calm, slot)| is_calm && of_slot(slot) == Haste::Quiet) {
+                true => Haste::Quiet,
+                false => Haste::Ordinary,
+            },
+        };
+        // One that passed another would make that seem lost.
+        let keeps_order = self.unanswered.iter().all(|batch| Haste::of(batch.number) == wanted);
+        if keeps_order { wanted } else { Haste::Ordinary }
     }
 
     fn next<Q>(
@@ -223,8 +262,28 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_few_urgent_questions_are_given_up_without_a_probe_and_pass_no_other_batch() {
+        let send = |flow: &mut Flow, slots: u32| {
+            (0..slots).for_each(|slot| flow.add(Time(0), FELLOW, SlotId(slot), true));
+            let batch = flow.next(Time(0), |_| Haste::Urgent, |_, slot, _| Some(slot));
+            Haste::of(batch.unwrap().1)
+        };
+        let mut flow = Flow::default();
+        assert_eq!(send(&mut flow, 1), Haste::Urgent);
+        assert_eq!(flow.give_up_urgent(Time(1), FELLOW, TIMEOUT), []);
+        assert_eq!(flow.give_up_urgent(Time(0) + TIMEOUT, FELLOW, TIMEOUT), [SlotId(0)]);
+
+        assert_eq!([send(&mut flow, 13), send(&mut flow, 1)], [Haste::Ordinary; 2]);
+        assert_eq!(flow.give_up_urgent(Time(0) + TIMEOUT, FELLOW, TIMEOUT), []);
+    }
+
+    fn is_quiet(number: BatchNumber) -> bool {
+        Haste::of(number) == Haste::Quiet
+    }
+
     fn batches(flow: &mut Flow, now: Time) -> Vec<(BatchNumber, Vec<SlotId>)> {
-        let all = core::iter::from_fn(|| flow.next(now, |_| true, |_, slot, _| Some(slot)));
+        let all = core::iter::from_fn(|| flow.next(now, |_| Haste::Quiet, |_, slot, _| Some(slot)));
         all.map(|(_, number, slots)| (number, slots)).collect()
     }
 
@@ -238,8 +297,8 @@ mod tests {
         flow.probe(now, FELLOW, WAITS);
         flow.probe(now, FELLOW, WAITS);
         let [(probe, slots)] = &batches(&mut flow, now)[..] else { panic!("one probe is due") };
-        assert!(slots.is_empty() && flow.is_silent(FELLOW) && flow.is_awaited(FELLOW, 2));
+        assert!(slots.is_empty() && flow.is_silent(FELLOW) && flow.is_awaited(FELLOW, 4));
         assert_eq!(flow.on_answer(now, FELLOW, *probe), sent);
-        assert!(!flow.is_awaited(FELLOW, 2) && !batches(&mut flow, now).is_empty());
+        assert!(!flow.is_awaited(FELLOW, 4) && !batches(&mut flow, now).is_empty());
     }
 }

@@ -105,8 +105,6 @@ pub struct AntiEntropy {
     /// Fellows' questions that wait for deleted roles to be read.
     put_off: BTreeMap<(SlotId, PeerId), Question>,
     initial_rounds: Option<InitialRounds>,
-    /// Whether this process follows one that stopped in order.
-    follows_stop: bool,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
@@ -146,7 +144,6 @@ impl AntiEntropy {
             unread: Unread::default(),
             unanswered: Unanswered::default(),
             initial_rounds: None,
-            follows_stop: false,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
             written: Written::default(),
@@ -263,11 +260,6 @@ impl AntiEntropy {
     /// The peer was away, so it should look for what it missed without delay.
     pub fn audit_now(&mut self, cx: &Cx) {
         self.audit_at = cx.now;
-    }
-
-    /// The last process stopped in order, as for an upgrade. The next peers to stop wait for this one.
-    pub fn on_planned_return(&mut self) {
-        self.follows_stop = true;
     }
 
     /// The peer is new. It may have missed something too, but more likely all others are new as well.

@@ -1,7 +1,7 @@
 //! What members ask and tell each other about their slots.
 
 use super::enough::CopyState;
-use super::flow::{BatchNumber, is_quiet};
+use super::flow::{BatchNumber, Haste};
 use crate::handover::{Offer, Receipt};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 /// About the most that a report takes to list a role.
 const ROLE_BYTES: u64 = 256;
+
+/// A report of more roles than this would hold up the votes behind it.
+pub const URGENT_ROLES: usize = 16;
 
 /// Between two members of some slots.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ impl Message for AntiEntropyMessage {
 
     fn manner(&self) -> Manner {
         let lists_nothing = |report: &Report| report.logs.is_empty() && report.fences.is_empty();
+        let is_quiet = |number| Haste::of(number) == Haste::Quiet;
         match self {
             AntiEntropyMessage::Questions(_, number) if is_quiet(*number) => Manner::Mentions,
             AntiEntropyMessage::Reports(reports, Some(number))
@@ -71,6 +75,16 @@ impl Message for AntiEntropyMessage {
             AntiEntropyMessage::Reports(..) => Manner::TellsOfChunk,
             _ => Manner::Ordered,
         }
+    }
+
+    fn is_urgent(&self) -> bool {
+        let is_short = |it: &Report| it.logs.len() + it.fences.len() <= URGENT_ROLES;
+        let number = match self {
+            AntiEntropyMessage::Questions(_, number) => Some(*number),
+            AntiEntropyMessage::Reports(reports, number) if reports.iter().all(is_short) => *number,
+            _ => None,
+        };
+        number.map(Haste::of) == Some(Haste::Urgent)
     }
 }
 
