@@ -73,6 +73,7 @@ struct Periods {
 #[derive(Clone, Debug, Default)]
 pub struct Strain {
     serves_until: Time,
+    last_wait: Duration,
     periods: [Periods; 2],
 }
 
@@ -84,7 +85,13 @@ impl Strain {
 
     /// Notes a frame of any kind, which has `waited` to be read.
     pub fn on_frame(&mut self, now: Time, waited: Duration) {
+        self.last_wait = waited;
         self.on_wait(now, Means::Processor, waited);
+    }
+
+    /// How long the frame in hand has waited.
+    pub(crate) fn last_wait(&self) -> Duration {
+        self.last_wait
     }
 
     pub(crate) fn on_wait(&mut self, now: Time, means: Means, waited: Duration) {

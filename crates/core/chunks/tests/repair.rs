@@ -41,6 +41,8 @@ struct Net {
     /// Whose frames take a second longer, and those that are on their way.
     slow: Option<usize>,
     delayed: VecDeque<(Time, usize, Outgoing)>,
+    /// How long frames lie on their receivers' machines.
+    unread: Duration,
     /// Who has taken whose address.
     moved: Option<(usize, usize)>,
     /// The size of every frame's head, and of every body.
@@ -85,6 +87,7 @@ impl Net {
             silent,
             slow,
             delayed,
+            unread: Duration::ZERO,
             moved: None,
             head_bytes,
             body_bytes,
@@ -133,7 +136,7 @@ impl Net {
             }
             let next = self.nodes.iter().map(|node| node.chunks.deadline()).fold(end, Time::min);
             let next = self.delayed.front().map_or(next, |it| next.min(it.0));
-            self.now = if frames.is_empty() { next } else { self.now + SECOND / 100 };
+            self.now = if frames.is_empty() { next } else { self.now + SECOND / 100 + self.unread };
             self.nodes.iter_mut().for_each(|node| node.bench.now = self.now);
             for (from, Outgoing { to, frame, .. }) in frames {
                 self.head_bytes += frame.head.len();
@@ -152,6 +155,7 @@ impl Net {
         let from = self.moved.filter(|it| it.0 == from).map_or(from, |it| it.1);
         let from: Endpoint = self.view.endpoint(PeerId(from as u32)).unwrap();
         let Node { bench, chunks, .. } = &mut self.nodes[to];
+        chunks.strain_mut().on_frame(self.now, self.unread);
         let take = |envelope| chunks.on_frame(&mut bench.cx(), from, envelope, frame.body.clone());
         frame.open().and_then(take).is_ok()
     }
@@ -556,6 +560,23 @@ fn repair_stands_still_while_a_writer_brings_what_it_searches_for() {
     assert!(held(&net) < before + 70, "{} of 200, and {before} before", held(&net));
     net.run(5 * SECOND);
     assert_eq!(held(&net), 200);
+}
+
+/// The floor of a busy processor is some 500 small bodies a second, and that of a full line under 100.
+#[test]
+fn a_busy_processor_slows_repair_only_to_its_own_floor() {
+    for is_late in [false, true] {
+        let mut net = Net::new(1, 1, Tuning::default());
+        (0..2).for_each(|at| net.put(at, 0..6000));
+        assert!(net.learn(2, 0));
+        net.unread = SECOND / 64;
+        net.nodes[2].bench.sender.delay_ms = 100 * u16::from(is_late);
+        for _ in 0..20 {
+            net.nodes[2].chunks.strain_mut().on_request(net.now);
+            net.run(SECOND);
+        }
+        assert_eq!(net.count(2, 0..6000, Presence::Held), 6000, "late: {is_late}");
+    }
 }
 
 #[test]
