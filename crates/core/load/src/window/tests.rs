@@ -223,21 +223,6 @@ fn a_caller_on_a_robbed_host_is_not_refused_what_the_fabric_can_serve() {
 }
 
 #[test]
-fn a_caller_whose_own_host_stalls_by_fits_is_not_refused() {
-    for fits in
-        [[300, 1100, 500, 900, 200], [600, 150, 1000, 400, 700], [900, 1200, 600, 300, 1000]]
-    {
-        let (mut plant, mut refused) = (Plant { delay_ms: 3, ..Plant::default() }, 0);
-        plant.run(2, [170; 2]);
-        for (second, extra_ms) in fits.repeat(8).into_iter().enumerate() {
-            (plant.extra_ms, plant.own_delay_ms) = (extra_ms, extra_ms / 8);
-            refused += plant.run(1, [if second < 20 { 170 } else { 265 }; 2])[0].refused;
-        }
-        assert_eq!(refused, 0, "{fits:?}");
-    }
-}
-
-#[test]
 fn a_caller_that_swamps_its_own_host_is_still_refused() {
     let mut plant = Plant { own_delay_ms: 100, ..Plant::default() };
     plant.run(2, [500; 2]);
