@@ -79,6 +79,11 @@ impl Members {
         self.me.is_some() || self.bearer.is_some()
     }
 
+    /// Whether this process has a card that the view does not list.
+    pub fn awaits_admission(&self) -> bool {
+        self.keyring.is_some() && self.me.is_none()
+    }
+
     /// Whether `peer` can have sealed anything for this process. A client always speaks first.
     pub fn may_send(&self, peer: PeerId) -> bool {
         self.bearer.is_none() || self.tickets.contains_key(&peer)

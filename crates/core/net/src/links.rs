@@ -4,16 +4,20 @@ use crate::Forward;
 use crate::transport::Quality;
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Protocol, Sender};
-use selvedge_types::spans::{MEMORY, PATIENCE};
+use selvedge_types::spans::{MEMORY, PATIENCE, RECENT};
 use selvedge_types::{Cx, Duration, PeerId, RateLimit, Table, Time};
 use selvedge_view::View;
 
 /// A link that has brought nothing for this long may have been closed.
 pub const LINK_LIFE: Duration = Duration::from_secs(120);
+/// A dial that meets silence has failed by this time.
+pub const DIAL_FAILS: Duration = RECENT.saturating_mul(4);
 
 #[derive(Clone, Default)]
 struct Link {
     open_until: Time,
+    /// When it was first given a frame, unless it has failed since.
+    dialled: Option<Time>,
     bypass_until: Time,
     first_window: u32,
     /// Counts the bodies that pass the trunk by, at one first window for each round trip.
@@ -51,7 +55,22 @@ impl Links {
 
     /// Notes that the link to `peer` has failed.
     pub fn failed(&mut self, peer: PeerId) {
-        self.0.get_mut(&peer).into_iter().for_each(|link| link.open_until = Time(0));
+        self.0
+            .get_mut(&peer)
+            .into_iter()
+            .for_each(|link| (link.open_until, link.dialled) = (Time(0), None));
+    }
+
+    /// Notes that a frame has been given to the link to `peer`, which may not be open.
+    pub fn dial(&mut self, now: Time, peer: PeerId) {
+        let dialled = &mut self.0.entry(peer).or_default().dialled;
+        *dialled = dialled.filter(|&at| now - at < LINK_LIFE).or(Some(now));
+    }
+
+    /// Whether it is open, or has brought nothing though its dial would have failed by now.
+    pub fn needs_no_dial(&self, now: Time, peer: PeerId) -> bool {
+        let has_stood = |at| (DIAL_FAILS..LINK_LIFE).contains(&(now - at));
+        self.0.get(&peer).is_some_and(|it| now < it.open_until || it.dialled.is_some_and(has_stood))
     }
 
     pub fn is_open(&self, now: Time, peer: PeerId) -> bool {

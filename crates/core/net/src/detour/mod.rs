@@ -7,11 +7,11 @@
 mod choice;
 
 use crate::{Forward, Leg, PathMessage, Remotes};
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, VecDeque};
 pub use choice::Origin;
 use choice::{Choice, SearchStep};
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
-use selvedge_types::spans::{MEMORY, PATIENCE};
+use selvedge_types::spans::{MEMORY, PATIENCE, RECENT};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -26,10 +26,10 @@ const REST: Duration = Duration::from_secs(1);
 const CRASH_NEWS: Duration = Duration::from_secs(1);
 /// A peer that is cut off from everyone must not answer that with a flood.
 pub const MOST_SEARCHES: usize = 16;
-/// A process of a large fabric that has sought so many members in vain, with no echo in between, is
-/// *cut off*. Its dials would all come through when the cut heals, so it makes few.
-const FUTILE_SEARCHES: usize = 8;
-pub const SEARCHES_IF_CUT_OFF: usize = 2;
+/// A process of a large fabric may search in vain this often, after so many times at once. Each detour
+/// that it finds earns two searches, so a real cut is soon bridged however wide it is.
+const IN_VAIN_APART: Duration = RECENT;
+const IN_VAIN_AT_ONCE: u32 = 8;
 
 /// The way to a member whose link is in doubt.
 #[derive(Clone)]
@@ -64,32 +64,27 @@ pub struct Detours {
     mended: VecDeque<(Time, SocketAddr)>,
     /// The sender of the last frame that came directly from a member.
     pub last_heard: Option<Endpoint>,
-    /// Members that are up, and have been sought in vain since the last echo.
-    unfound: BTreeSet<PeerId>,
-    /// Until when that counts.
-    unfound_until: Time,
+    /// When the searches so far will have been paid for, if the fabric is large.
+    paid_at: Option<Time>,
 }
 
 impl Detours {
     pub fn new(own: Endpoint) -> Detours {
-        let (paths, searches, mended, unfound, unfound_until) = Default::default();
-        Detours { own, paths, searches, mended, last_heard: None, unfound, unfound_until }
+        let (paths, searches, mended) = Default::default();
+        Detours { own, paths, searches, mended, last_heard: None, paid_at: None }
     }
 
-    pub fn is_cut_off(&self, now: Time) -> bool {
-        self.unfound.len() >= FUTILE_SEARCHES && now < self.unfound_until
+    /// Forgets the doubts that a silence explains. A link that is still cut will fail again.
+    pub fn end_doubts(&mut self, now: Time) {
+        self.paths.retain(|_, path| path.via.is_some());
+        self.searches.retain(|to, _| self.paths.contains_key(to));
+        self.spend_savings(now);
     }
 
-    /// The member at `from` has echoed, by any way. If this process was cut off, that explains its
-    /// other doubts, and they end. A link that is still cut will fail again.
-    pub fn end_cut_off(&mut self, now: Time, from: SocketAddr) -> bool {
-        let was_cut_off = self.is_cut_off(now);
-        if was_cut_off {
-            self.paths.retain(|&to, path| to == from || path.via.is_some());
-            self.searches.retain(|to, _| self.paths.contains_key(to));
-        }
-        self.unfound.clear();
-        was_cut_off
+    /// All answers are overdue for a while, so only the searches that find something may be many.
+    pub fn spend_savings(&mut self, now: Time) {
+        let spent = now + IN_VAIN_APART * (IN_VAIN_AT_ONCE - 1);
+        self.paid_at = self.paid_at.map(|at| at.max(spent));
     }
 
     /// Whether no link is in doubt.
@@ -107,6 +102,8 @@ impl Detours {
     }
 
     pub fn on_view(&mut self, cx: &Cx, view: &View) {
+        let is_large = view.roster_len() > cx.probe.scale.thrifty_searches;
+        self.paid_at = is_large.then(|| self.paid_at.unwrap_or_default());
         // One that was down before it was found to carry frames still does.
         let may_carry = |at| {
             let member = view.peer_at(Endpoint::Peer(at)).and_then(|peer| view.member(peer));
@@ -120,7 +117,6 @@ impl Detours {
                 && (path.via.is_some() || view.is_up(path.peer))
         });
         self.searches.retain(|to, _| self.paths.contains_key(to));
-        self.unfound.retain(|&peer| view.is_up(peer));
     }
 
     /// Takes news of a link. False if it is no news to the other protocols, which go round it.
@@ -159,14 +155,15 @@ impl Detours {
         self.paths.get(&address).is_none_or(|path| path.via.is_none())
     }
 
-    /// `peer` is late with an answer that can't wait for its link to be given up.
-    pub fn on_unanswered(&mut self, cx: &Cx, view: &View, peer: PeerId) {
+    /// `peer` is late with an answer that can't wait for its link to be given up. If a conviction or a
+    /// view hangs on that, the search `is_vital`.
+    pub fn on_unanswered(&mut self, cx: &Cx, view: &View, peer: PeerId, is_vital: bool) {
         if let Some(member) = view.member(peer) {
             let path = self.path(cx.now, member.address, peer);
             if path.via.is_none() && path.failures == 0 {
                 path.check_at = cx.now;
             }
-            self.search_if_due(cx.now, member.address);
+            self.search_if_due(cx.now, member.address, is_vital);
         }
     }
 
@@ -205,6 +202,9 @@ impl Detours {
             return false;
         }
         (path.check_at, path.failures) = (cx.now + RECHECK, 0);
+        if path.via.is_none() {
+            self.paid_at = self.paid_at.map(|at| at.before(2 * IN_VAIN_APART));
+        }
         let is_new = path.via.replace(via) != Some(via);
         if is_new {
             cx.mark("detour-found");
@@ -229,7 +229,7 @@ impl Detours {
         let path = self.paths.get_mut(&to)?;
         path.used = now;
         let via = path.via;
-        self.search_if_due(now, to);
+        self.search_if_due(now, to, via.is_some());
         via
     }
 
@@ -262,12 +262,6 @@ impl Detours {
             }
             if search.steps == STEPS {
                 cx.mark("detour-not-found");
-                if remotes.is_large && view.is_up(path.peer) {
-                    if core::mem::replace(&mut self.unfound_until, cx.now + MEMORY) <= cx.now {
-                        self.unfound.clear();
-                    }
-                    self.unfound.insert(path.peer);
-                }
                 (path.via, path.check_at) =
                     (None, cx.now + Backoff::new(REST, 4).wait(path.failures));
                 (path.failures, path.breaks) =
@@ -320,16 +314,18 @@ impl Detours {
         })
     }
 
-    fn search_if_due(&mut self, now: Time, to: SocketAddr) {
+    fn search_if_due(&mut self, now: Time, to: SocketAddr, is_free: bool) {
         let is_due = self.paths.get(&to).is_some_and(|path| path.check_at <= now);
-        let most = if self.is_cut_off(now) { SEARCHES_IF_CUT_OFF } else { MOST_SEARCHES };
-        if is_due && self.searches.len() < most {
-            self.searches.entry(to).or_insert(Search {
-                steps: 0,
-                next: now,
-                choice: Choice::default(),
-            });
+        if !is_due || self.searches.len() >= MOST_SEARCHES || self.searches.contains_key(&to) {
+            return;
         }
+        if let Some(paid_at) = self.paid_at.as_mut().filter(|_| !is_free) {
+            if *paid_at - now > IN_VAIN_APART * (IN_VAIN_AT_ONCE - 1) {
+                return;
+            }
+            *paid_at = now.max(*paid_at) + IN_VAIN_APART;
+        }
+        self.searches.insert(to, Search { steps: 0, next: now, choice: Choice::default() });
     }
 }
 

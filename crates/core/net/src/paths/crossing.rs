@@ -18,9 +18,7 @@ impl Paths {
             .trunks
             .home
             .is_some_and(|home| self.remotes.starting.spares(now, home, site.0.into()));
-        // It spares a busy site too, where a link of its own is as fast as the trunk.
-        let is_busy = self.is_home_busy && self.shortcuts.is_lossless(now, site);
-        if side == Side::Local && self.me.is_none() && (is_starting || is_busy) {
+        if side == Side::Local && self.me.is_none() && is_starting {
             return Pair::new();
         }
         let mut ends = self.trunks.ends(view, site, side);
@@ -37,7 +35,10 @@ impl Paths {
     /// Within a site a link is quick to open, so a peer pings there only to learn how long the
     /// trunk is. The end alone tells its spare to keep warm too.
     pub(super) fn keep_warm(&mut self, cx: &mut Cx, view: &View, site: SiteId, side: Side) {
-        if self.trunks.take_upkeep(cx.now, site, side) {
+        // What a late host measures is mostly its queues.
+        let is_late =
+            || view.site_members(site).first().is_some_and(|&it| self.remotes.spares(cx, view, it));
+        if self.trunks.take_upkeep(cx.now, site, side, is_late) {
             let pair = self.pair(cx.now, view, site, side);
             let is_sender =
                 side == Side::Local && self.me.is_some_and(|me| pair.first() != Some(&me));
@@ -148,7 +149,7 @@ impl Paths {
         cx.out.sends.push(forward.by(cx.sender, link, leg, body));
         self.ends.watch(cx.now, end, self.trunks.distance(site));
         // No answer will show that the end runs. A ping in the same packet wakes it only once.
-        if is_last_word && self.ends.is_listened_for(end) {
+        if is_last_word && self.ends.is_listened_for(end) && !self.remotes.spares(cx, view, end) {
             self.ends.ping(cx, view, end, None);
         }
     }
@@ -157,7 +158,7 @@ impl Paths {
     pub(super) fn land(&mut self, cx: &mut Cx, view: &View, forward: Forward, body: Bytes) {
         let Some((peer, _)) = member_at(view, forward.to) else { return };
         if self.links.owes(cx.now, peer, &forward) && view.is_up(peer) {
-            self.detours.on_unanswered(cx, view, peer);
+            self.detours.on_unanswered(cx, view, peer, false);
         }
         match self.detour(cx.now, view, peer) {
             Some(via) => cx.out.sends.push(forward.by(cx.sender, via, Leg::Aside, body)),

@@ -48,10 +48,10 @@ impl Paths {
         if let Some(via) = self.detour(cx.now, view, peer) {
             return Way::Via(via);
         }
-        // It has asked, so it runs. After a cut, a link for each such answer would cost thousands of handshakes.
+        // After a cut, a link for each frame to one that is not yet up would cost thousands of handshakes.
         if !view.is_up(peer)
             && self.remotes.is_large
-            && protocol == Protocol::Answer
+            && matches!(protocol, Protocol::Request | Protocol::Answer)
             && send.lane != Lane::Control
             && !self.links.is_open(cx.now, peer)
             && let Some(from) = self.direct_name(cx, view, peer, site, send)
@@ -74,7 +74,7 @@ impl Paths {
         }
         if !is_near && !is_measured && self.pair(cx.now, view, site, Side::Local).is_empty() {
             // This frame opens a link that can measure the site.
-            if self.trunks.take_upkeep(cx.now, site, Side::Local) {
+            if self.trunks.take_upkeep(cx.now, site, Side::Local, || false) {
                 self.ends.ping(cx, view, peer, None);
             }
             return Way::Link;

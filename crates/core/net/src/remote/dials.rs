@@ -1,4 +1,4 @@
-//! A budget for the links that a process of a large fabric opens while hosts are late, or it is cut off.
+//! A budget for the links that a process of a large fabric opens while hosts are late.
 //!
 //! A handshake costs as much as some dozen frames. A site that comes back needs thousands, and all at
 //! once they would silence its hosts for longer than any pause.
@@ -97,11 +97,6 @@ impl Dials {
     /// Drops the frames of a peer whose turn has not come in time.
     pub fn pop_overdue(&mut self, now: Time) -> Option<PeerId> {
         self.wanted.pop_front_if(|it| now - it.since >= DIAL_LIFE).map(|it| it.peer)
-    }
-
-    /// Drops all frames that wait, and gives their peers.
-    pub fn drop_all(&mut self) -> impl Iterator<Item = PeerId> {
-        self.wanted.drain(..).map(|it| it.peer)
     }
 
     pub fn deadline(&self) -> Time {

@@ -5,19 +5,24 @@
 //! [`BUSY`] and [`LATE`].
 
 mod dials;
+mod silence;
 mod starting;
 
 pub(crate) use dials::Dials;
 use selvedge_types::net::{LATE, Sender};
-use selvedge_types::spans::{MEMORY, STALLED};
+use selvedge_types::spans::{MEMORY, RECENT, STALLED};
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
 use selvedge_view::View;
+pub(crate) use silence::{Advice, Ended, Scout, Silence};
 pub use starting::SlowStart;
 
 /// A host that keeps frames waiting this long has a queue that matters, since an operation meets several.
 pub const BUSY: Duration = Duration::from_millis(15);
 /// This process's own delay fades over this long, so that work which it has put off returns by degrees.
 const OWN_FADES: Duration = Duration::from_secs(4);
+
+/// For how long after a silence or a start all hosts may be opening links and catching up.
+const RUSH: Duration = RECENT.saturating_mul(4);
 
 /// An exchange waits at both ends, and one wait can be twice the mean.
 const QUEUES_IN_AN_EXCHANGE: u32 = 4;
@@ -76,6 +81,8 @@ pub struct Remotes {
     pub(crate) starting: SlowStart,
     /// Until when hosts in general count as short of CPU.
     pub(crate) busy_until: Time,
+    /// Until when they are expected to be, though no frame has shown it.
+    rush_until: Time,
 }
 
 impl Remotes {
@@ -122,6 +129,16 @@ impl Remotes {
         }
     }
 
+    /// A silence has ended, or this peer has started.
+    pub(crate) fn expect_rush(&mut self, now: Time) {
+        self.rush_until = now + RUSH * self.is_large.into();
+    }
+
+    /// Whether that was lately.
+    pub(crate) fn is_rush(&self, now: Time) -> bool {
+        now < self.rush_until
+    }
+
     /// Whether lateness and loss are put down to hosts. A trunk would cost those three times as much.
     pub(crate) fn are_hosts_busy(&self, now: Time) -> bool {
         now < self.busy_until
@@ -157,7 +174,7 @@ impl Remotes {
 
     /// What the hosts may add to an exchange with `peer`.
     pub(crate) fn queues(&self, now: Time, view: &View, peer: PeerId) -> Duration {
-        QUEUES_IN_AN_EXCHANGE * self.delay(now, view, peer)
+        QUEUES_IN_AN_EXCHANGE * self.delay(now, view, peer).max(2 * LATE * self.is_rush(now).into())
     }
 
     /// The same for any exchange of a process at this `site`.
@@ -175,7 +192,7 @@ impl Remotes {
         // A full line that is only a little thin adds few milliseconds to the delay.
         if delay > LATE / 8 && is_thin() {
             Verdict::LineFull
-        } else if delay > LATE || self.is_lateness_common(cx.now) {
+        } else if delay > LATE || self.is_lateness_common(cx.now) || self.is_rush(cx.now) {
             Verdict::HostLate
         } else {
             Verdict::Sound

@@ -47,12 +47,11 @@ fn a_peer_that_is_marked_down_is_answered_without_a_handshake() {
     let (peer, incarnation) = (PeerId(TO as u32), Incarnation(2));
     mesh.decide(Edit::Down { peer, incarnation, cause: Cause::Silent });
     let answer = Answer { op: OpId(1), epoch: ViewVersion(1), response: Response::Absent };
-    // The first finds out whether datagrams reach that site.
     let by_datagram = [(); 2].map(|()| {
         mesh.at(FROM, |_, cx| cx.send(endpoint(TO), Lane::Data, &answer));
         mesh.run(200).by_datagram
     });
-    assert_eq!(by_datagram, [0, 1]);
+    assert_eq!(by_datagram, [1, 1]);
 }
 
 #[test]

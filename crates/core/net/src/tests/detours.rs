@@ -1,7 +1,7 @@
 //! The life of a detour, apart from the protocols that use it.
 
 use super::mesh::{CLIENT, Mesh, endpoint};
-use crate::detour::{MOST_SEARCHES, SEARCHES_IF_CUT_OFF};
+use crate::detour::MOST_SEARCHES;
 use crate::{Forward, Leg, PathMessage};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
 use selvedge_types::net::{Frame, Lane, LinkEvent, Sender};
@@ -115,8 +115,8 @@ fn a_peer_that_is_cut_off_from_all_searches_little_and_forgets_those_that_go_dow
         mesh.run(100);
         assert!(mesh.peers[0].detours.searches() <= MOST_SEARCHES);
     }
-    // A search is nine probes, and each member has at most three in this time.
-    assert!((40 * 2..=40 * 3 * 9).contains(&mesh.run(48_000).overhead));
+    // A scout a second, and nothing else.
+    assert!((40..=48).contains(&mesh.run(48_000).overhead));
     (1..41).for_each(|other| mesh.mark_down(other));
     assert!(mesh.peers[0].detours.is_empty() && mesh.peers[0].detours.searches() == 0);
 }
@@ -128,9 +128,9 @@ fn a_process_that_is_cut_off_dials_few_and_is_calm_soon_after_the_heal() {
         mesh.talking = (1..101).map(|other| (process, other)).collect();
         (0..101).for_each(|other| mesh.net.cut(process, other));
         mesh.run(16_000);
-        assert!(mesh.stalled_links(process) < 50, "{}", mesh.stalled_links(process));
+        assert!(mesh.stalled_links(process) <= 4, "{}", mesh.stalled_links(process));
         mesh.net.heal();
-        assert!(mesh.run(3000).carried.len() <= SEARCHES_IF_CUT_OFF);
+        assert!(mesh.run(3000).carried.len() <= 2);
         assert!(is_calm(&mut mesh));
     }
 }

@@ -7,6 +7,7 @@ mod gates;
 mod guests;
 mod mesh;
 mod nat;
+mod silence;
 mod starting;
 mod trunks;
 mod uplinks;
