@@ -189,6 +189,9 @@ impl Detours {
         self.searches.remove(&from);
         if self.paths.remove(&from).is_some_and(|path| path.via.is_some()) {
             cx.mark("detour-ends");
+            // It may only have beaten a late handshake.
+            let most = cx.now + IN_VAIN_APART * IN_VAIN_AT_ONCE;
+            self.paid_at = self.paid_at.map(|at| (at.max(cx.now) + 2 * IN_VAIN_APART).min(most));
             while self.mended.pop_front_if(|(until, _)| *until <= cx.now).is_some() {}
             self.mended.push_back((cx.now + 2 * RECHECK, from));
         }

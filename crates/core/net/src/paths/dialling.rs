@@ -46,7 +46,8 @@ impl Paths {
             // A write needs the very holders that it names, where a read can turn to another.
             let is_free =
                 is_open || is_control || is_write(&send.frame) || self.dials.has_begun(now, peer);
-            let waits = is_peer && remotes.is_late(now, &view, peer);
+            let waits =
+                is_peer && remotes.is_late(now, &view, peer) && !self.is_silent(now, &view, peer);
             if is_free || !waits {
                 cx.out.sends.extend(self.dials.release(now, peer).into_iter().chain([send]));
             } else if self.dials.hold(now, peer, send) {

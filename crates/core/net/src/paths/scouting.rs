@@ -1,11 +1,12 @@
 //! Keeps frames from dialling [silent](crate::remote::Silence) members, and reopens the ways to them.
 
+use super::sending::member_at;
 use super::{Notice, Paths};
 use crate::PathMessage;
 use crate::links::Links;
 use crate::remote::{Advice, Ended, Scout};
 use alloc::vec::Vec;
-use selvedge_types::net::{Lane, Outgoing, Protocol};
+use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
 use selvedge_types::{Cx, PeerId, Time};
 use selvedge_view::View;
 
@@ -56,17 +57,35 @@ impl Paths {
         for scout in [Scout::Datagram, Scout::Dial].into_iter().filter(|_| has_spared) {
             scouts.extend(self.silence.take_scout(now, scout).map(|peer| (scout, peer)));
         }
-        for (scout, peer) in scouts.into_iter().filter(|it| Some(it.1) != self.me) {
-            match (scout, view.endpoint(peer)) {
-                (Scout::Dial, Some(to)) => {
-                    cx.send(to, Lane::Control, &PathMessage::Ping { stamp: now.0, trunk: None })
-                }
-                _ => {
-                    self.datagrams.members.wall_ms = cx.wall_ms;
-                    self.datagrams.scout(now, view, peer)
-                }
+        let view = view.clone();
+        scouts.into_iter().for_each(|(scout, peer)| self.scout(cx, &view, scout, peer));
+    }
+
+    fn scout(&mut self, cx: &mut Cx, view: &View, scout: Scout, peer: PeerId) {
+        let Some(to) = view.endpoint(peer).filter(|&to| to != self.own) else { return };
+        match scout {
+            Scout::Dial => {
+                cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk: None })
+            }
+            Scout::Datagram => {
+                self.datagrams.members.wall_ms = cx.wall_ms;
+                self.datagrams.scout(cx.now, view, peer);
             }
         }
+    }
+
+    /// The trunk's end has found the site of `to` silent. Says whether that is news, and tries this
+    /// process's own ways if so.
+    pub(super) fn on_silent_trunk(&mut self, cx: &mut Cx, view: &View, to: Endpoint) -> bool {
+        let Some((peer, site)) = member_at(view, to) else { return false };
+        let is_news =
+            self.silence.on_report(cx.now, peer, site, self.remotes.queues(cx.now, view, peer));
+        if is_news {
+            self.scout(cx, view, Scout::Dial, peer);
+            let other = cx.rng.pick(view.site_members(site));
+            self.scout(cx, view, Scout::Datagram, other);
+        }
+        is_news
     }
 
     /// `peer` has been heard, by any way but a detour, or a view has brought it back. What a silence has taught

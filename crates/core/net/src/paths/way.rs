@@ -67,6 +67,7 @@ impl Paths {
         if send.lane == Lane::Control
             || keeps_own_link(protocol)
             || !view.is_up(peer)
+            || self.silence.has_no_way(cx.now, site)
             || self.links.is_bypassed(cx.now, peer) && self.affords_link(cx, view, peer)
             || !if is_near { self.spares_link(cx, view, peer) } else { has_trunk }
         {

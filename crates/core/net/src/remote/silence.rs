@@ -49,6 +49,8 @@ struct Unheard {
     /// When it counts as silent, once it has been pinged.
     silent_from: Time,
     last: Time,
+    /// Whether the trunk's end has found it silent too.
+    has_no_trunk: bool,
 }
 
 /// A site for whose members frames have been spared.
@@ -80,19 +82,14 @@ pub struct Silence {
 impl Silence {
     /// Whether `peer`, of this `site`, is spared dials.
     pub fn covers(&self, now: Time, peer: PeerId, site: SiteId) -> bool {
-        self.unheard.get(&site).is_some_and(|it| it.is_silent(now))
+        self.covers_site(now, site)
             || self.failed.len() >= MANY_FAILURES && self.failed.get(&peer) > Some(&now)
     }
 
     /// Judges a frame for `peer`, to which no link is open. Hosts may add `queues` to an exchange.
     pub fn advise(&mut self, now: Time, peer: PeerId, site: SiteId, queues: Duration) -> Advice {
-        let is_covered = self.covers(now, peer, site);
-        let fresh = Unheard { first: (now, peer), silent_from: Time::NEVER, last: now };
-        let unheard = self.unheard.entry(site).or_insert(fresh.clone());
-        if now - core::mem::replace(&mut unheard.last, now) >= MEMORY {
-            *unheard = fresh;
-        }
-        if is_covered {
+        if self.covers(now, peer, site) {
+            self.unheard(now, peer, site);
             let wanted = (now, peer);
             self.sought.entry(site).or_insert(Sought { wanted, due: [now; 2] }).wanted = wanted;
             if !self.spared.iter().any(|it| it.1 == peer) {
@@ -100,12 +97,46 @@ impl Silence {
             }
             return Advice::Spare;
         }
+        let unheard = self.unheard(now, peer, site);
         let (since, first) = unheard.first;
         if unheard.silent_from != Time::NEVER || peer == first || now - since < STALLED + queues {
             return Advice::Dial;
         }
         unheard.silent_from = now + RECENT + queues;
         Advice::DialAndPing
+    }
+
+    fn unheard(&mut self, now: Time, peer: PeerId, site: SiteId) -> &mut Unheard {
+        let fresh = Unheard {
+            first: (now, peer),
+            silent_from: Time::NEVER,
+            last: now,
+            has_no_trunk: false,
+        };
+        let unheard = self.unheard.entry(site).or_insert(fresh.clone());
+        if now - core::mem::replace(&mut unheard.last, now) >= MEMORY {
+            *unheard = fresh;
+        }
+        unheard
+    }
+
+    /// The trunk's end has found `peer`'s site silent. Says whether this process should ping it.
+    pub fn on_report(&mut self, now: Time, peer: PeerId, site: SiteId, queues: Duration) -> bool {
+        let unheard = self.unheard(now, peer, site);
+        let is_news = unheard.silent_from == Time::NEVER;
+        unheard.silent_from = unheard.silent_from.min(now + RECENT + queues);
+        unheard.has_no_trunk = true;
+        is_news
+    }
+
+    /// Whether all of `site` is silent.
+    pub fn covers_site(&self, now: Time, site: SiteId) -> bool {
+        self.unheard.get(&site).is_some_and(|it| it.is_silent(now))
+    }
+
+    /// Whether it is so to the trunk's end too.
+    pub fn has_no_way(&self, now: Time, site: SiteId) -> bool {
+        self.unheard.get(&site).is_some_and(|it| it.has_no_trunk && it.is_silent(now))
     }
 
     /// The member to which a scout of this kind should go now. Sites take turns.

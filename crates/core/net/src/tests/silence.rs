@@ -55,6 +55,26 @@ fn a_silent_site_gets_only_scouts_and_its_callers_hear_of_its_return() {
 }
 
 #[test]
+fn frames_for_a_silent_site_are_not_even_given_to_the_trunk() {
+    for from in [0, 3, CLIENT] {
+        let mut mesh = Mesh::wide(SIZE);
+        (0..4).for_each(|_| _ = ask_all(&mut mesh, from, 500));
+        cut_off_far_site(&mut mesh);
+        (0..12).for_each(|_| _ = ask_all(&mut mesh, from, 500));
+        let carried = |mesh: &Mesh| mesh.peers.iter().map(|it| it.carried()).sum::<u64>();
+        let before = carried(&mesh);
+        (0..10).for_each(|_| _ = ask_all(&mut mesh, from, 200));
+        // Only the probes of a few searches, and none of the 200 questions.
+        assert!(carried(&mesh) - before < 50, "{}", carried(&mesh) - before);
+        mesh.net.heal();
+        (0..3).for_each(|_| _ = ask_all(&mut mesh, from, 500));
+        mesh.delivered.clear();
+        ask_all(&mut mesh, from, 1000);
+        assert!(mesh.delivered.len() >= far().count());
+    }
+}
+
+#[test]
 fn a_site_that_answers_again_is_asked_by_datagrams_at_once() {
     let mut mesh = Mesh::wide(SIZE);
     mesh.give_keys();
