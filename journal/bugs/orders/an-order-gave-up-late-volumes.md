@@ -27,9 +27,28 @@ A review of the design and two independent tests found this on real processes. A
 
 A first view that only marked the empty peer down was not a cold start, which let a clone's original in. It now is one.
 
-**What is left.** An operator who names a peer whose volume is only late still gives its data up. A holder that was down at an order, and returns from a reboot, needs the order again, since it may have an old disk. `status` says both.
-A true folder still counts as an old copy if another start of its peer was admitted meanwhile: one of two empty starts without a power cut, the second too while the first is down to be mounted, or a mount point that has served before. Slots then wait for orders, which lose nothing once the volumes are back.
+**What is left.** An operator who names a peer whose volume is only late still [gives its calls up](a-given-up-volume-came-back.md). A holder that was down at an order, and returns from a reboot, needs the order again, since it may have an old disk. `status` says both.
+A true folder still counts as an old copy if another start of its peer was admitted meanwhile: one of two empty starts without a power cut, the second too if the first is down for over a minute to be mounted, or a mount point that has served before. Slots then wait for orders, which lose nothing once the volumes are back.
 
 **Tests.** `wire/late_volumes.rs`, with each rule switched off by a planted bug. Sweeps draw late volumes and damaged views after a power cut, and catch `empty-start-replaces-folder`.
 
 Two tests in `model/losses.rs` had one order free a slot beside a wiped holder. They now give that holder its own order, and one first requires that the slot waits without it.
+
+## A fellow that is off
+
+A check on real processes found this. Two of five peers lost power, and one started on a bare mount point while the other had yet to boot. It was admitted, since a fellow that is down held nobody back. Their slots then waited for an order, with every folder back.
+
+A start whose peer is down now waits for a fellow that has crashed and is not out, for its first minute. So it does for one that was stopped on a blank folder, as when two late volumes are mounted in turn. That spares the orders only after an orderly stop. After a kill the second folder is doubted, and beside the first, which is blank, slots still wait.
+
+| Option | Why not |
+|---|---|
+| Wait until that fellow is back | If it is dead, a fabric of five runs on three votes until somebody gives an order, and the replaced disk's other slots keep two copies |
+| Ask every fellow, to find those that are not yet known to be down | Each replaced disk would cost another view. A reboot takes longer than a conviction |
+| Let the true folder keep its standing | The empty start acknowledges writes in other slots at once, so views would need a standing for each slot |
+
+**The cost.** A replaced disk begins to refill a minute later while any fellow holder is down. In a large fabric that is usual.
+
+## The held peer said `degraded`
+
+The same check found that a peer which was held back said `degraded`, with no unavailable slot, while none served. It is not listed, so it gets no reports, and the view alone showed only one peer as down.
+A verdict without reports now counts the slots that the hold may be for: those of the held peer with a holder that has restarted since. That is an upper bound. `a_peer_that_is_held_back_says_that_slots_cannot_serve` is the test.

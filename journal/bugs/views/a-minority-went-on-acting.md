@@ -38,4 +38,7 @@ The same argument shows why the window can't be zero for any cut. Such a write i
 
 Nothing cheaper sees such a freeze. A stopped process and a suspended machine already show in the boot clock or the wall clock. A clock outside the machine is a message, and takes the same round.
 A faster heartbeat shortens the window and doesn't close it, and the two holders can't vouch for each other, since both stood still.
+A test on real processes suggested that only a write which lacks its third holder's answer should wait for fresh contact. But every write lacks that answer when its second arrives.
+Up to that moment the frozen pair has the inputs of a calm run whose third holder is a little slower. So each calm write would wait for the slowest holder in place of the second, which is what a quorum is there to avoid, and three frozen holders would still acknowledge.
+Word that the third was there a moment ago does not help, since only the stopped clock says how long ago that was. If the pair was declared lost meanwhile, it can't hear of that behind the cut, and the order is the operator's word that it will not answer again.
 `freezes.rs` in the peer's `wire` shows the write, that it is kept, and that the window closes.

@@ -10,10 +10,28 @@
 
 **Cost.** A stray sends two more questions a second. Each peer of a take-over looks up as many as three names a second, for good.
 
+## A take-over was forgotten, and a rehearsal stopped a fabric of two
+
+The same test found both.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Once each folder that took part had been replaced, old machines served unnoticed | Only those folders knew the addresses | Each has views list its part, and every member greets a share of the whole |
+| A real fabric of two stopped when a rehearsal came within reach, though one of its peers had run throughout | There one reboot is a cold start, which was taken for forgotten machines | A process that would stop asks the members that are older than the cold start. If one had a majority after the take-over and before that start, the fabric goes on |
+
+The first version asked for a proof that had *begun* after the take-over, and still stopped real peers whose reboot came at once. A proof that still held is enough.
+That a process is older than the take-over is not enough. It may be the one old machine that nobody stopped, and would then keep the forgotten ones going.
+Only a folder that took no part dates the take-over by another machine's wall clock. Views also record a rehearsal now, in place of a message that went round the ring.
+
+**Cost.** A take-over takes one more view, and its list stays in views, at about 8 bytes an address. A process that asks acknowledges nothing until it has its answer, and stops 2 s later than it did if none comes.
+
 ## What stays
 
-- Old machines within reach acknowledge writes until the next greeting. Three reboots acknowledged 113 chunks that the fabric lacks, each within 0.8 s. Only a wait at every cold start would narrow that.
-- Only the folders that took part greet. Once each has been replaced, old machines serve unnoticed. Views would have to list what was left.
-- In a fabric of two, or of three with one dead, one reboot is a cold start. If that falls between a rehearsal and its coming within reach, the real fabric stops, though one of its peers has run throughout.
+**Old machines within reach acknowledge writes until the next greeting.** No fix leaves an ordinary recovery as fast as it is. Their folders were last written before the take-over, and name no address that it uses.
+So until a greeting arrives they have exactly the inputs of a fabric whose power has come back, and whatever holds them back holds that back too.
+Three real peers acknowledged their first write 0.1 s after they started, and were stopped at 0.8 s. Greeting more often does not close that gap. An address that was silent is tried again only when TCP repeats its SYN, after a second or more, and a distant greeter needs three round trips.
+Every cold start would have to wait about 2 s, twenty times as long as a small fabric takes now, and a slower greeting would still come too late. It was not built.
 
-**Tests.** `a_take_over_leaves_out_no_peer_behind_nat`, `so_do_those_whose_names_have_followed_them_to_other_addresses`, and three expected failures in `replaced.rs`.
+**A real fabric with no process from before the rehearsal** stops at their first meeting if it has started cold since. It has the inputs of forgotten machines.
+
+**Tests.** `a_take_over_leaves_out_no_peer_behind_nat`, and `replaced.rs`. Two of its expected failures now pass, and one is left.

@@ -35,7 +35,7 @@ Asking for all floors would not do: in a fabric of three, every slot names every
 
 None of these was built.
 
-**The price.** After a power cut, a start on an empty folder and `declare-lost` for that peer, the true folder stays out until it is emptied. It can't be told from an original then, and the order has given its data up. `--recover-from` still reads its chunks.
+**The price,** which [a later change](../orders/a-given-up-volume-came-back.md) has ended. After a power cut, a start on an empty folder and `declare-lost` for that peer, the true folder stays out until it is emptied. It can't be told from an original then, and the order has given its data up. `--recover-from` still reads its chunks.
 
 **Tests.** In `forks.rs`, `a_clone_that_stays_damaged_keeps_its_original_out` was the expected failure. Three more try rot, a lost role journal and an empty folder, on one and two peers: originals after an order, originals before one, and true folders.
 `an_order_for_one_peer_shuts_no_true_folder_of_another_out` has the review's schedule, on three, five and seven peers.

@@ -32,6 +32,10 @@ A blank folder's answers count as silence, so no slot can go on from it unnotice
 
 The last can't be told from an ordinary return. Take a run with no clones, in which the same requests reach only this peer before the power fails. Every disk that is present has the same bytes, and the peer must be admitted. What only absent originals acknowledged is then hidden as by [two unseen rollbacks](../repair/two-unseen-rollbacks.md), stays on their disks, and is reported when one of them starts. If an operator has declared the peer lost meanwhile, that order gave its data up.
 
-One gap is left. The first start notes the end at the same moment as it writes the last batch again. If a clone loses power between those two syncs, it looks longer than it was, which can hide an original whose only later writes were chunks. Those are kept when it joins.
+## A loss of power between two syncs
+
+An independent test of the promises showed this on real processes. The first start noted the end at the same moment as it wrote the last batch again. A clone that lost power between those two syncs looked longer than it was, and hid an original whose only later writes were chunks.
+Now no segment is written until the note is durable, or the journal of views has failed. After a reboot the store opens one sync later, beside the votes for the admission. No request pays anything.
+To have the rewritten batch name the end that it follows would cost no sync, but changes the segments' format.
 
 `forks.rs` has the tests.

@@ -12,6 +12,7 @@
 //! | `orders` | Operators' orders |
 //! | `status` | What the peer tells about itself |
 //! | `slow` | Its gateway's slowest requests |
+//! | `kept_roles` | Copying the roles of a folder that an order had given up |
 //! | `quota` | Keeping to the peer's size |
 //! | `stall` | Noticing that the disk has stalled |
 //! | `disk_report` | Telling the view that the disk is full, failing or short of space |
@@ -24,6 +25,7 @@ mod describe;
 mod disk_report;
 mod dozing;
 mod inbox;
+mod kept_roles;
 mod listing;
 mod lookups;
 #[cfg(test)]

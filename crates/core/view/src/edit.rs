@@ -111,6 +111,8 @@ pub enum Edit {
     Reach { peer: PeerId, incarnation: Incarnation, reach: crate::Reach },
     /// The member's credentials name this region, and nothing has been said of its site's.
     Region { peer: PeerId, region: SmolStr },
+    /// Adds to what a take-over has left.
+    Replaced(Box<crate::Replaced>),
 }
 
 /// Says which orders a view has carried out for one peer, since the state may not show it.
@@ -194,6 +196,8 @@ pub enum MemberRequest {
     Pace { slot: SlotId, placed: ViewVersion, moves: u32 },
     /// My credentials name this region for my site.
     Region(SmolStr),
+    /// I know this of what a take-over has left.
+    Replaced(Box<crate::Replaced>),
 }
 
 /// Why a change makes no view.

@@ -10,9 +10,12 @@ use crate::wire::MembershipMessage;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, Incarnation, PeerId, Time, TrustLevel};
-use selvedge_view::{Member, View};
+use selvedge_view::{Cause, Member, State, View};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
+/// A start waits so long for a fellow that is off. That may be for good, and meanwhile it has no
+/// part in a majority and its other slots have two copies.
+const WAIT_FOR_BOOT: Duration = Duration::from_secs(60);
 
 /// What members have said of the slots that they can't answer for.
 #[derive(Default)]
@@ -80,14 +83,16 @@ pub(super) fn held_back(
         let Some(own) = view.member(peer).filter(|it| !it.lost && !named.contains(&peer)) else {
             return false;
         };
+        let is_young = pending.applicant(&own.name).is_some_and(|it| cx.now - it.1 < WAIT_FOR_BOOT);
+        let may_wait = is_young && !is_cold && !own.is_up() && !own.out;
         let mut is_in_doubt = |fellow: PeerId| {
             let Some(member) = view.member(fellow) else { return false };
-            let has_restarted_since = member.admitted > own.admitted
-                || member.admitted == own.admitted && member.trust_level != TrustLevel::Trusted;
+            let has_restarted_since = member.has_restarted_since(own);
             match restarts.get(&fellow) {
                 // Of two blank ones the first goes in, and can then say whether it needs the other.
                 Some(TrustLevel::Blank) => fellow < peer,
                 Some(&trust_level) => trust_level != TrustLevel::Trusted || has_restarted_since,
+                None if may_wait && may_be_rebooting(member) && !named.contains(&fellow) => true,
                 None if member.trust_level == TrustLevel::Blank && !has_vote_to_spare => false,
                 None if has_restarted_since && member.is_up() => doubts.may_await(cx, member, peer),
                 None => false,
@@ -104,6 +109,18 @@ pub(super) fn held_back(
         votes.count().saturating_sub(voters) * 2 <= view.roster_len()
     });
     if is_needed { BTreeSet::new() } else { empty.into_iter().collect() }
+}
+
+/// Whether it is down and may soon be back in doubt. It has crashed, or was stopped on a blank folder,
+/// as for mounting its volume.
+fn may_be_rebooting(member: &Member) -> bool {
+    use Cause::{Refused, Silent, SiteSilent, Stopped, Unacknowledged};
+    match member.state {
+        _ if member.out => false,
+        State::Down(Refused | Silent | SiteSilent | Unacknowledged) => true,
+        State::Down(Stopped) => member.trust_level == TrustLevel::Blank,
+        _ => false,
+    }
 }
 
 fn fellows(view: &View, peer: PeerId) -> BTreeSet<PeerId> {

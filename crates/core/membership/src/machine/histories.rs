@@ -13,7 +13,7 @@ use crate::requests::{ChangeRequest, Origin};
 use crate::wire::MembershipMessage as Message;
 use alloc::format;
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, History, Source, TrustLevel};
+use selvedge_types::{Bytes, Cx, History, Source, TrustLevel, ViewVersion};
 use selvedge_view::{Edit, Kinship, MemberRequest, Reach, View};
 
 /// What becomes of a peer's frame. No machine may see one that is not to be read.
@@ -34,6 +34,8 @@ enum Objection {
     Unvouched,
     /// It is judged by the folder's data, which has yet to be read.
     Unread,
+    /// Its roles have gone on without this folder's, which must first be kept. It replaced the folder in this version.
+    Unkept(ViewVersion),
     /// It has replaced most of the processes that lately made this one's majority.
     Contradicted,
     Differs(Difference),
@@ -81,6 +83,12 @@ impl Membership {
         }
     }
 
+    /// Whether it has yet to record where the segments ended. If they grew meanwhile, a loss of power
+    /// would leave a folder that looks longer than it was.
+    pub fn is_noting_reach(&self) -> bool {
+        self.view_log.is_noting_chunks_found()
+    }
+
     /// Takes word that the damaged folder's slots are blank for good. Until then, a later start might
     /// read it whole and go on from it. `roles` is the journal's last batch, if that outlived the damage.
     pub fn on_damage_recorded(&mut self, cx: &mut Cx, roles: Option<u64>) {
@@ -91,6 +99,16 @@ impl Membership {
             self.on_slots_taken_up();
             self.list_reach(cx);
         }
+    }
+
+    /// Set while it takes no view until the files of its roles have been copied, to the view that replaced its folder.
+    pub fn must_keep_roles(&self) -> Option<ViewVersion> {
+        self.view_log.lineage.must_keep
+    }
+
+    /// The copies are durable.
+    pub fn on_roles_kept(&mut self) {
+        (self.view_log.lineage.must_keep, self.view_log.lineage.has_kept) = (None, true);
     }
 
     /// The folder's data is about to go on from there.
@@ -258,7 +276,13 @@ impl Membership {
             return crossing.is_none() || self.voter.acceptor.value() == Some(change);
         }
         let is_far = crossing.is_some_and(|(_, sender)| sender.view > self.next_version());
-        !(self.has_crashed() && (is_far || self.is_supplanted_by(change, TrustLevel::Doubted)))
+        match self.has_crashed() {
+            true => !is_far && !self.is_supplanted_by(change, TrustLevel::Doubted),
+            false => {
+                !(self.view_log.lineage.has_data
+                    && self.is_supplanted_by(change, TrustLevel::Blank))
+            }
+        }
     }
 
     /// Whether `change` admits a process of this peer that its folder never had, with at `most` that trust.
@@ -310,6 +334,9 @@ impl Membership {
         self.strangers.refuse(cx.now, sender);
         match objection {
             Objection::Unvouched | Objection::Unread => return,
+            Objection::Unkept(replaced_in) => {
+                return self.view_log.lineage.must_keep = Some(replaced_in);
+            }
             Objection::Contradicted => {}
             Objection::Differs(Difference::Unnamed { is_final: true }) if sender.peer.is_some() => {
                 let advice = "Its data is as it was. Start this peer on an empty folder";
@@ -397,6 +424,11 @@ impl Judge<'_> {
             && own.roster_len() > 1
         {
             return Some(Objection::Differs(Difference::Supplanted));
+        }
+        let lineage = &self.view_log.lineage;
+        let given_up = peer.and_then(|it| offered.has_given_up_folder(it, own, has_used));
+        if given_up.is_some() && lineage.has_data && !lineage.has_kept && !presence.was_admitted {
+            return given_up.map(Objection::Unkept);
         }
         let is_contradicted = has_crossed && self.has_majority && !offered.keeps_most_of(own);
         is_contradicted.then_some(Objection::Contradicted)

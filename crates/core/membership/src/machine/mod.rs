@@ -248,7 +248,9 @@ impl Membership {
 
     /// Whether there is fresh proof that more than half of the roster is in reach.
     pub fn has_majority(&self, now: Time) -> bool {
-        self.me().is_some() && self.detector.has_majority(now)
+        self.me().is_some()
+            && self.detector.has_majority(now)
+            && !self.take_overs.is_in_question(now)
     }
 
     /// The latest moment before which no view newer than this peer's was decided.

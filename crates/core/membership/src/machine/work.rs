@@ -23,7 +23,7 @@ impl Membership {
                     self.wind_clocks(cx);
                     self.answer_strays(cx);
                     if self.has_majority(cx.now) {
-                        self.take_overs.on_majority(self.view_log.lineage.history);
+                        self.take_overs.on_majority(self.history(), self.detector.proven_since());
                     }
                     self.notices.push_back(Notice::Proof);
                 }

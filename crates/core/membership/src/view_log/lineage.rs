@@ -31,6 +31,12 @@ pub(crate) struct Lineage {
     /// What a view may list for it, once that would hold for any later start too.
     #[serde(skip)]
     pub word: Option<Reach>,
+    /// The view that has replaced the folder, while the files of its roles have yet to be copied.
+    #[serde(skip)]
+    pub must_keep: Option<ViewVersion>,
+    /// Whether this start has copied them.
+    #[serde(skip)]
+    pub has_kept: bool,
     /// The history that the last process gave up.
     #[serde(skip)]
     pub shunned: Option<History>,

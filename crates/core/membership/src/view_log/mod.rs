@@ -6,8 +6,8 @@ mod record;
 mod start_marks;
 mod verdict;
 
+pub(crate) use record::Token;
 pub use record::founding_files;
-pub(crate) use record::{Replaced, Token};
 
 use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
@@ -20,7 +20,7 @@ use selvedge_types::disk::{Area, DiskDone, DiskError};
 use selvedge_types::{
     Bytes, Cx, FabricId, Hash, History, Incarnation, SmolStr, Time, TrustLevel, ViewVersion,
 };
-use selvedge_view::{ApplyError, Clocks, Member, View, Views};
+use selvedge_view::{ApplyError, Clocks, Member, Replaced, View, Views};
 use serde::{Deserialize, Serialize};
 use start_marks::StartMarks;
 use verdict::{Evidence, Facts, Files, Verdict, judge};
@@ -99,6 +99,8 @@ pub(crate) struct ViewLog {
     clocks: Option<Bytes>,
     /// Where this process last changed its history.
     history_at: Lsn,
+    /// Where it last noted the end of the segments.
+    chunks_found_at: Lsn,
     checkpoint_end: Lsn,
     /// The size of that checkpoint's snapshot.
     snapshot_bytes: u64,
@@ -133,6 +135,7 @@ impl ViewLog {
             snapshot_rules: None,
             clocks: None,
             history_at: Lsn(0),
+            chunks_found_at: Lsn(0),
             checkpoint_end: Lsn(0),
             snapshot_bytes: 0,
             compact_at: tuning.compact_bytes,
@@ -592,7 +595,14 @@ impl ViewLog {
 
     pub fn note_chunks_found(&mut self, end: Option<(u32, u64)>) {
         self.lineage.chunks_found = end;
-        self.journal.append(Record::Lineage(self.lineage).encode());
+        self.chunks_found_at = self.journal.append(Record::Lineage(self.lineage).encode());
+    }
+
+    /// Whether such a note is on its way to the disk.
+    pub fn is_noting_chunks_found(&self) -> bool {
+        self.lineage.chunks_found.is_some()
+            && self.journal.failure().is_none()
+            && (self.journal.durable() < self.chunks_found_at || !self.has_start())
     }
 
     /// Notes in the mark that a view lists this process.

@@ -6,9 +6,8 @@ use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
 use core::ops::Range;
 use selvedge_store::Journal;
-use selvedge_types::net::SocketAddr;
 use selvedge_types::{Bytes, FabricId, History, Incarnation, SmolStr, ViewVersion};
-use selvedge_view::{Clocks, OldAddress, View};
+use selvedge_view::{Clocks, OldAddress, Replaced, View};
 use serde::{Deserialize, Serialize};
 
 pub(super) const PREFIX: &str = "views";
@@ -40,23 +39,8 @@ pub(super) enum Record {
     Lineage(Lineage),
     /// The journal has lost the record of this start, which was the last to serve from the folder.
     Served(Incarnation),
-    /// All that the folder remembers of the histories that it has taken over, oldest first.
+    /// The folder's part of what each take-over that it took part in has left, oldest first.
     Replaced(Vec<Replaced>),
-}
-
-/// What a folder remembers of a history that it has helped to take over.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Replaced {
-    /// The take-over, as it was while it was pending.
-    pub by: History,
-    /// When that was, by this machine's wall clock.
-    pub wall_ms: u64,
-    /// Those of the addresses that it left which this peer greets.
-    pub addresses: Vec<SocketAddr>,
-    /// The DNS names that were listed with those. They may follow their machines to other addresses.
-    pub names: Vec<SmolStr>,
-    /// Whether the replaced fabric has been found to go on.
-    pub goes_on: bool,
 }
 
 impl Record {

@@ -60,8 +60,7 @@ fn so_do_those_whose_names_have_followed_them_to_other_addresses() {
 }
 
 #[test]
-#[should_panic(expected = "the old machines serve")]
-fn known_issue_a_take_over_is_forgotten_once_each_of_its_folders_is_replaced() {
+fn a_take_over_is_remembered_once_each_of_its_folders_is_replaced() {
     let mut world = World::running(1, 3, 3);
     let new = make_images(&mut world, 3);
     start_copies(&mut world, &new);
@@ -98,23 +97,47 @@ fn known_issue_old_machines_within_reach_serve_until_the_next_greeting() {
 }
 
 #[test]
-#[should_panic(expected = "the real fabric has stopped")]
-fn known_issue_a_rehearsal_stops_a_fabric_of_two_of_which_one_has_rebooted_before_they_meet() {
-    let mut world = World::running(1, 2, 3);
-    let copies = copy(&mut world, 0..2);
-    world.net.partition(&copies);
-    start_copies(&mut world, &copies);
-    world.run(ms(5000));
-    give_take_over(&mut world, copies[0]);
-    world.run(ms(10_000));
-    world.cut_power(1);
-    world.run(ms(6000));
-    world.start(1);
-    world.run(ms(5000));
-    assert!(world.serves(0) && world.serves(1));
-    world.net.heal();
-    world.run(ms(25_000));
-    assert!(world.serves(0), "the real fabric has stopped");
+fn a_rehearsal_does_not_stop_a_fabric_of_two_of_which_one_has_rebooted_before_they_meet() {
+    for (seed, reboot_after) in (1..9).flat_map(|seed| [(seed, ms(0)), (seed, ms(10_000))]) {
+        let mut world = World::running(seed, 2, 3);
+        let copies = copy(&mut world, 0..2);
+        world.net.partition(&copies);
+        start_copies(&mut world, &copies);
+        world.run(ms(5000));
+        give_take_over(&mut world, copies[0]);
+        world.run(reboot_after);
+        world.cut_power(1);
+        world.run(ms(6000));
+        world.start(1);
+        world.run(ms(5000));
+        assert!(world.serves(0) && world.serves(1));
+        world.net.heal();
+        world.run(ms(25_000));
+        assert!(world.serves(0) && world.serves(1), "it has stopped: {seed}, {reboot_after:?}");
+    }
+}
+
+/// It ran throughout, but had no majority from before the take-over until the others rebooted.
+#[test]
+fn an_old_peer_that_was_never_stopped_does_not_keep_the_forgotten_ones_going() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, 3, 3);
+        let copies = copy(&mut world, 0..3);
+        world.net.partition(&copies);
+        (1..3).for_each(|at| world.cut_power(at));
+        start_copies(&mut world, &copies);
+        world.run(ms(5000));
+        give_take_over(&mut world, copies[0]);
+        world.run(ms(10_000));
+        (1..3).for_each(|at| world.start(at));
+        world.run(ms(5000));
+        assert!((0..3).all(|at| world.serves(at)), "seed {seed}");
+        world.net.heal();
+        world.until(ms(2000), |world| (1..3).all(|at| !world.serves(at)));
+        world.run(ms(20_000));
+        assert!(world.hosts[..3].iter().all(|it| it.fatal.is_some()), "seed {seed}");
+        assert!(copies.iter().all(|&at| world.serves(at)), "seed {seed}");
+    }
 }
 
 #[test]

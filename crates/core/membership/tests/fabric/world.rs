@@ -308,6 +308,8 @@ impl World {
         host.bench.now = self.net.now();
         let mut cx = host.bench.cx();
         input(machine, &mut cx);
+        // These folders have no roles.
+        machine.must_keep_roles().into_iter().for_each(|_| machine.on_roles_kept());
         machine.flush(&mut cx);
         let mut exits = false;
         while let Some(notice) = machine.poll() {

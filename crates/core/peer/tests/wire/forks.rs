@@ -1,6 +1,7 @@
 //! Clones at the originals' own addresses, which have run out of their reach and then meet them.
 
 use super::fabric::{CLIENT, Fabric, nodes};
+use super::late_volumes::keeps_roles_of;
 use super::restores::{CHUNK, FOUNDERS, run};
 use super::strays::{assert_whole, backed_up};
 use selvedge_role::{Appended, Call, List};
@@ -231,6 +232,27 @@ fn a_crashed_original_with_no_view_since_the_copy_stays_apart_from_a_majority_of
     }
 }
 
+/// A start writes the last batch of the segments again, further on.
+#[test]
+fn a_clone_that_loses_power_before_it_has_noted_its_end_still_keeps_its_original_out() {
+    let (mut fabric, originals) = cloned_before(put_all);
+    // Its journal of views opens, and then gets no further while its data is read.
+    fabric.stalled = Some((0, Area::Chunks));
+    fabric.start(0);
+    fabric.wait(2);
+    fabric.stalled = Some((0, Area::Views));
+    fabric.wait(5);
+    // The next start drops the operations that wait.
+    fabric.start(0);
+    fabric.stalled = None;
+    cut_power(&mut fabric);
+    fabric.disks[0] = originals[0].clone();
+    fabric.start(0);
+    fabric.wait(40);
+    assert!(!fabric.peers[0].as_ref().unwrap().is_listed(), "it has joined");
+    assert!(names_fork(&fabric, 0));
+}
+
 /// Its word that it is damaged must not stand for a later start that goes on from its data.
 #[test]
 fn a_clone_that_reads_as_damaged_once_still_keeps_its_original_out() {
@@ -358,7 +380,7 @@ enum Harm {
     Wipe,
 }
 
-const HARMS: [Harm; 3] = [Harm::Rot, Harm::NoRoleJournal, Harm::Wipe];
+const DAMAGE: [Harm; 2] = [Harm::Rot, Harm::NoRoleJournal];
 
 fn harm(disk: &mut Disk, harm: Harm) {
     let files = disk.files().filter(|it| it.0.starts_with("roles-"));
@@ -392,7 +414,7 @@ fn put_back(fabric: &mut Fabric, disks: &[Disk], nodes: std::ops::Range<usize>) 
 
 #[test]
 fn originals_stay_out_and_whole_once_an_order_has_let_their_harmed_clones_go_on() {
-    for (how, harmed) in HARMS.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+    for (how, harmed) in DAMAGE.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
         let case = format!("{how:?}, {harmed}");
         let (mut fabric, mut originals) = cloned_before(append_to_all);
         (0..harmed).for_each(|node| harm(&mut fabric.disks[node], how));
@@ -412,6 +434,26 @@ fn originals_stay_out_and_whole_once_an_order_has_let_their_harmed_clones_go_on(
         cut_power(&mut fabric);
         fabric.start(CLIENT);
         assert!(LISTS.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{case}");
+    }
+}
+
+/// Nothing tells these from volumes that were late.
+#[test]
+fn originals_of_empty_clones_join_after_an_order_and_keep_their_roles_in_sight() {
+    for wiped in [1, 2] {
+        let (mut fabric, originals) = cloned_before(append_to_all);
+        (0..wiped).for_each(|node| harm(&mut fabric.disks[node], Harm::Wipe));
+        cut_power(&mut fabric);
+        declare_lost(&mut fabric, 0..wiped);
+        append_to_all(&mut fabric);
+        for node in 0..wiped {
+            put_back(&mut fabric, &originals, node..node + 1);
+            assert!(keeps_roles_of(&fabric.disks[node], &originals[node]), "{wiped}");
+            let health = fabric.peers[3].as_ref().unwrap().health(fabric.now());
+            let says = format!("p{node} is back on a folder that `declare-lost` gave up");
+            assert!(health.troubles.iter().any(|it| it.text.starts_with(&says)), "{health:?}");
+        }
+        assert!(LISTS.into_iter().all(|it| append(&mut fabric, it) == Some(1)), "{wiped}");
     }
 }
 
@@ -436,7 +478,7 @@ fn originals_bring_all_they_have_to_slots_that_have_waited_beside_blank_clones()
 
 #[test]
 fn true_folders_join_after_a_power_cut_and_a_start_on_damaged_ones() {
-    for (how, harmed) in HARMS[..2].iter().flat_map(|&it| [(it, 1), (it, 2)]) {
+    for (how, harmed) in DAMAGE.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
         let case = format!("{how:?}, {harmed}");
         let (mut fabric, originals) = cloned_before(append_to_all);
         // Two that are old copies as well fall short of the true ones.

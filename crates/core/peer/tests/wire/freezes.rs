@@ -1,14 +1,19 @@
 //! Two holders of a slot stand still with all their clocks, and wake behind a cut.
 
-use super::fabric::{Fabric, PEERS, list};
+use super::fabric::{CLIENT, Fabric, PEERS, list};
+use super::restores::run;
 use selvedge_peer::Input;
-use selvedge_types::operation::{Done, Invocation, Operation};
+use selvedge_types::operation::{Done, Invocation, Operation, Order};
 use selvedge_types::{Bytes, Hash, OpId, PeerId, RoleId};
 
 const CHUNK: Bytes = Bytes::from_static(b"written long after the cut");
 
 /// The fabric as the two wake, and one of them.
 fn woken() -> (Fabric, usize) {
+    woken_after(|fabric, _| fabric.wait(30))
+}
+
+fn woken_after(meanwhile: impl FnOnce(&mut Fabric, [usize; 2])) -> (Fabric, usize) {
     let mut fabric = Fabric::new(1);
     (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
     (0..PEERS).for_each(|node| fabric.start(node));
@@ -18,15 +23,15 @@ fn woken() -> (Fabric, usize) {
     let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
     let side = [0, 1].map(|place| holders[place].0 as usize);
     fabric.net.partition(&side);
-    fabric.freeze(&side, 30);
+    fabric.freeze_while(&side, |fabric| meanwhile(fabric, side));
     (fabric, side[0])
 }
 
 fn is_write_acknowledged(fabric: &mut Fabric, node: usize) -> bool {
     let operation = Operation::Put { bytes: CHUNK, fence: None };
-    fabric.give(node, Input::Submit { op: OpId(1), operation });
+    fabric.give(node, Input::Submit { op: OpId(1000), operation });
     fabric.wait(12);
-    fabric.outcome(OpId(1)).expect("a request ends within its time").is_ok()
+    fabric.outcome(OpId(1000)).expect("a request ends within its time").is_ok()
 }
 
 #[test]
@@ -34,6 +39,22 @@ fn is_write_acknowledged(fabric: &mut Fabric, node: usize) -> bool {
 fn outside_the_assumptions_a_frozen_minority_acknowledges_writes_as_it_wakes() {
     let (mut fabric, node) = woken();
     assert!(!is_write_acknowledged(&mut fabric, node), "a minority has acknowledged a write");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged chunk is denied")]
+fn known_issue_frozen_peers_that_were_declared_lost_acknowledge_a_chunk_that_the_fabric_denies() {
+    let (mut fabric, node) = woken_after(|fabric, side| {
+        fabric.wait(30);
+        for node in side {
+            fabric.start(CLIENT);
+            run(fabric, Operation::Order(Order::DeclareLost(format!("p{node}").into()))).unwrap();
+            fabric.wait(20);
+        }
+    });
+    let is_acknowledged = is_write_acknowledged(&mut fabric, node);
+    let found = run(&mut fabric, Operation::Get(Hash::of(&CHUNK)));
+    assert!(!is_acknowledged || found != Ok(Done::Absent), "an acknowledged chunk is denied");
 }
 
 #[test]

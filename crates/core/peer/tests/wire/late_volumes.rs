@@ -3,10 +3,11 @@
 use super::fabric::{CLIENT, Fabric, nodes};
 use super::restores::run;
 use selvedge_peer::{Condition, Input};
+use selvedge_repair::health::{Cause, Trouble, Verdict};
 use selvedge_role::{Appended, Call, List};
 use selvedge_store::testing::Disk;
-use selvedge_types::PeerId;
-use selvedge_types::operation::{Operation, Order};
+use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{Bytes, Hash, PeerId, SmolStr};
 
 const LISTS: u32 = 40;
 
@@ -132,6 +133,20 @@ fn a_replaced_disk_refills_unattended_once_the_others_have_caught_up_since_their
 }
 
 #[test]
+fn a_peer_that_is_held_back_says_that_slots_cannot_serve() {
+    for size in [3, 5] {
+        let mut fabric = written(size);
+        cut_power(&mut fabric);
+        fabric.disks[0] = Disk::new(0);
+        nodes(size).for_each(|node| fabric.start(node));
+        fabric.wait(20);
+        let [own, other] = [0, 1].map(|it| fabric.peers[it].as_ref().unwrap().health(fabric.now()));
+        assert_eq!([own.condition, other.condition], [Condition::Unavailable; 2]);
+        assert!(own.slots_unavailable >= other.slots_unavailable, "{own:?}");
+    }
+}
+
+#[test]
 fn the_order_that_names_an_empty_start_admits_it() {
     for size in [2, 3, 5] {
         let mut fabric = written(size);
@@ -211,25 +226,139 @@ fn known_issue_an_order_does_not_cover_the_reboot_of_a_holder_that_was_down_at_i
     assert!(!append_to_all(&mut fabric).contains(&None), "the order must be given again");
 }
 
-#[test]
-#[should_panic(expected = "the true folder stays out")]
-fn known_issue_a_late_volume_stays_out_once_an_order_has_named_its_peer() {
-    let mut fabric = written(5);
-    cut_power(&mut fabric);
-    let own = std::mem::replace(&mut fabric.disks[0], Disk::new(0));
-    nodes(5).for_each(|node| fabric.start(node));
-    fabric.wait(20);
-    declare_lost(&mut fabric, 0);
-    fabric.disks[0] = own;
-    fabric.start(0);
-    fabric.wait(20);
-    assert!(is_listed(&fabric, 0), "the true folder stays out");
+fn chunks() -> impl Iterator<Item = Bytes> {
+    (0..20).map(|it| format!("chunk {it}").into())
 }
 
-/// While `p1` is down to be mounted, no vote is to spare, so the empty start of `p2` is admitted too.
+/// `p4` misses a value and some chunks, and all stop. `p1` and `p2` start on empty folders and are declared
+/// lost, and the lists go on. Gives the true folders.
+fn after_orders_for_late_volumes(is_orderly: bool) -> (Fabric, Vec<Disk>) {
+    let mut fabric = written(5);
+    fabric.peers[4] = None;
+    fabric.wait(10);
+    assert_all_have(&mut fabric, 1);
+    for bytes in chunks() {
+        run(&mut fabric, Operation::Put { bytes, fence: None }).unwrap();
+    }
+    for node in [1, 2].into_iter().filter(|_| is_orderly) {
+        fabric.give(node, Input::Stop);
+        fabric.wait(5);
+    }
+    cut_power(&mut fabric);
+    let own = fabric.disks.clone();
+    fabric.disks[1..3].fill_with(|| Disk::new(0));
+    nodes(5).for_each(|node| fabric.start(node));
+    fabric.wait(20);
+    [1, 2].into_iter().for_each(|node| declare_lost(&mut fabric, node));
+    assert!(append_to_all(&mut fabric).contains(&Some(1)), "only those two had some values");
+    (fabric, own)
+}
+
+fn mount(fabric: &mut Fabric, own: &[Disk]) {
+    for node in [1, 2] {
+        fabric.disks[node] = own[node].clone();
+        fabric.start(node);
+        fabric.wait(30);
+    }
+}
+
+/// Whether `disk` has a copy of each file of the roles of `old`.
+pub fn keeps_roles_of(disk: &Disk, old: &Disk) -> bool {
+    let mut roles =
+        old.files().filter(|it| it.0.starts_with("roles-") && !it.1.is_empty()).peekable();
+    let is_kept = |(name, bytes): (&SmolStr, &[u8])| {
+        disk.files().any(|it| it.0.starts_with("kept-") && it.0.ends_with(&**name) && it.1 == bytes)
+    };
+    roles.peek().is_some() && roles.all(is_kept)
+}
+
 #[test]
-#[should_panic(expected = "slots wait for folders that are back")]
-fn known_issue_two_late_volumes_that_are_mounted_in_turn_need_orders() {
+fn late_volumes_that_orders_gave_up_bring_their_chunks_back_and_keep_their_calls_in_sight() {
+    for is_orderly in [false, true] {
+        let (mut fabric, own) = after_orders_for_late_volumes(is_orderly);
+        mount(&mut fabric, &own);
+        for bytes in chunks() {
+            assert_eq!(run(&mut fabric, Operation::Get(Hash::of(&bytes))), Ok(Done::Chunk(bytes)));
+        }
+        let health = |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().health(fabric.now());
+        for node in [1, 2] {
+            fabric.start(node);
+            fabric.wait(30);
+            assert!(is_listed(&fabric, node) && keeps_roles_of(&fabric.disks[node], &own[node]));
+            let Verdict { condition, troubles, .. } = health(&fabric);
+            let names_it =
+                |it: &Trouble| it.cause == Cause::KeptRoles && it.peer == format!("p{node}");
+            assert!(
+                condition == Condition::Degraded && troubles.iter().any(names_it),
+                "{troubles:?}"
+            );
+            fabric.disks[node].remove_all("kept-");
+        }
+        fabric.wait(15);
+        assert_eq!(health(&fabric).condition, Condition::Healthy);
+    }
+}
+
+#[test]
+fn such_a_volume_joins_only_with_its_roles_kept_whenever_its_start_is_cut_short() {
+    let (mut fabric, own) = after_orders_for_late_volumes(false);
+    fabric.disks[1] = own[1].clone();
+    fabric.waits = |it| it.op.changed_file().is_some_and(|name| name.starts_with("kept-"));
+    fabric.start(1);
+    fabric.wait(20);
+    assert!(!is_listed(&fabric, 1));
+    fabric.waits = |_| false;
+    for moments in (0..400).step_by(3) {
+        fabric.fuse = Some((1, moments));
+        fabric.start(1);
+        fabric.wait(1);
+        fabric.peers[1] = None;
+        fabric.disks[1].crash();
+    }
+    fabric.fuse = None;
+    fabric.start(1);
+    fabric.wait(30);
+    assert!(is_listed(&fabric, 1) && keeps_roles_of(&fabric.disks[1], &own[1]));
+}
+
+#[test]
+#[should_panic(expected = "calls are only in the kept files")]
+fn known_issue_calls_that_an_order_gave_up_do_not_return_to_their_roles() {
+    let (mut fabric, own) = after_orders_for_late_volumes(false);
+    mount(&mut fabric, &own);
+    assert!(!append_to_all(&mut fabric).contains(&Some(2)), "calls are only in the kept files");
+}
+
+#[test]
+fn one_late_volume_needs_no_order_though_another_holder_is_still_off() {
+    for size in [5, 7] {
+        let mut fabric = written(size);
+        [1, 3].into_iter().for_each(|node| fabric.peers[node] = None);
+        fabric.wait(20);
+        assert_eq!(fabric.peers[0].as_ref().unwrap().view().unwrap().up_count(), size - 2);
+        let own = std::mem::replace(&mut fabric.disks[3], Disk::new(0));
+        fabric.start(3);
+        fabric.wait(10);
+        fabric.disks[3] = own;
+        [1, 3].into_iter().for_each(|node| fabric.start(node));
+        fabric.wait(20);
+        assert_all_have(&mut fabric, 1);
+    }
+}
+
+#[test]
+fn a_replaced_disk_refills_unattended_though_another_holder_stays_off() {
+    let mut fabric = written(5);
+    [1, 3].into_iter().for_each(|node| fabric.peers[node] = None);
+    fabric.wait(10);
+    fabric.disks[3] = Disk::new(0);
+    fabric.start(3);
+    fabric.wait(70);
+    assert!(is_listed(&fabric, 3));
+}
+
+/// The empty start of `p1` is admitted. Says whether all lists serve if it is down for so long to be mounted.
+fn serve_once_mounted_in_turn(seconds: usize, is_orderly: bool) -> bool {
     let mut fabric = written(5);
     fabric.give(4, Input::Stop);
     fabric.wait(10);
@@ -244,11 +373,28 @@ fn known_issue_two_late_volumes_that_are_mounted_in_turn_need_orders() {
     nodes(5).for_each(|node| fabric.start(node));
     fabric.wait(20);
     for node in [1, 2] {
+        if is_orderly {
+            fabric.give(node, Input::Stop);
+            fabric.wait(2);
+        }
         fabric.peers[node] = None;
-        fabric.wait(10);
+        fabric.wait(seconds);
         fabric.disks[node] = own[node].clone();
         fabric.start(node);
         fabric.wait(20);
     }
-    assert!(!append_to_all(&mut fabric).contains(&None), "slots wait for folders that are back");
+    !append_to_all(&mut fabric).contains(&None)
+}
+
+#[test]
+fn two_late_volumes_that_are_soon_mounted_in_turn_need_no_order() {
+    assert!(serve_once_mounted_in_turn(10, false));
+    assert!(serve_once_mounted_in_turn(10, true));
+}
+
+/// The empty start of `p2` stops waiting for `p1`, and is admitted too.
+#[test]
+#[should_panic(expected = "slots wait for folders that are back")]
+fn known_issue_two_late_volumes_that_are_mounted_in_turn_need_orders() {
+    assert!(serve_once_mounted_in_turn(70, false), "slots wait for folders that are back");
 }

@@ -133,6 +133,8 @@ pub struct Health {
     pub backlog: Backlog,
     /// Which recent writes every holder is known to have.
     pub receipts: Receipts,
+    /// Whether the folder has copies of roles that an order had given up.
+    pub has_kept_roles: bool,
     checking: Checking,
     gather: Gather,
     clock: Clock,
@@ -144,8 +146,17 @@ pub struct Health {
 impl Health {
     /// Knows nothing at first.
     pub fn new(now: Time) -> Health {
-        let (backlog, receipts, checking, gather, own) = Default::default();
-        Health { backlog, receipts, checking, gather, clock: Clock::new(now), own, look_at: now }
+        let (backlog, receipts, has_kept_roles, checking, gather, own) = Default::default();
+        Health {
+            backlog,
+            receipts,
+            has_kept_roles,
+            checking,
+            gather,
+            clock: Clock::new(now),
+            own,
+            look_at: now,
+        }
     }
 
     /// Looks at this peer and passes its summary on, when that is due.
@@ -192,8 +203,12 @@ impl Health {
         let uncompared = anti_entropy.uncompared(store).find(|&slot| !self.backlog.has(slot));
         let uncompared =
             uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
-        let findings =
-            own.chain(uncompared).chain(self.receipts.look(cx, store, remotes, me, missed));
+        let kept =
+            self.has_kept_roles.then_some(Finding { peer: me, cause: Cause::KeptRoles, slots: 0 });
+        let findings = own
+            .chain(uncompared)
+            .chain(kept)
+            .chain(self.receipts.look(cx, store, remotes, me, missed));
         let made = self.clock.read(cx.now);
         let ((effects, unlisted_effects), (roles, unlisted_roles)) = of_roles(store);
         let own = Summary {

@@ -35,6 +35,8 @@ pub enum Cause {
     Undelivered,
     /// It has data of slots that it has left, which their holders have yet to confirm.
     Leftovers,
+    /// Its folder came back after an order had given it up, and has copies of the roles that it had then.
+    KeptRoles,
     /// It is up, but has not said how its copies are.
     Unreported,
     /// A fellow holder went down or restarted, and it has yet to compare with those that are up.

@@ -5,7 +5,7 @@ use super::summary::{Cause, Finding, Losses, Space, Summary};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::{BlockedRole, RefusedEffect};
-use selvedge_types::{Duration, PeerId, RoleId, SlotId, SmolStr, ViewVersion};
+use selvedge_types::{Duration, PeerId, RoleId, SlotConfig, SlotId, SmolStr, ViewVersion};
 use selvedge_view::{Exposure, View};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub enum Condition {
     /// The copies are as for `Healthy`, but some roles refuse calls or have parked some.
     Blocked,
     /// Something has fewer, is on a disk that can't take the next write, or is all in one site or
-    /// on one host while another has room.
+    /// on one host while another has room. Or a peer keeps calls that the roles may lack.
     Degraded,
     /// Some slots have no quorum, are incomplete, or wait for an operator, or some chunks are lost.
     Unavailable,
@@ -135,7 +135,9 @@ impl Verdict {
 
         let is_unavailable = |slot: &&SlotId| {
             let config = view.slot(**slot);
-            !config.is_quorum(|_| true) || !config.missing.is_empty()
+            !config.is_quorum(|_| true)
+                || !config.missing.is_empty()
+                || heard.is_none() && may_wait_for_folder(view, &config)
         };
         // The slots of one peer's causes mostly overlap.
         let mut by_peer = BTreeMap::<PeerId, u32>::new();
@@ -207,6 +209,9 @@ impl Verdict {
             && self.exposure.slots_avoidable > 0
         {
             (Condition::Degraded, format!("{}, until they are copied elsewhere", risk.text))
+        } else if let Some(kept) = self.troubles.iter().find(|it| it.cause == Cause::KeptRoles) {
+            let text = format!("roles may lack acknowledged calls, which {} has kept", kept.peer);
+            (Condition::Degraded, text)
         } else if self.age_ms.is_none() {
             (Condition::Unknown, "there is no recent report from the fabric".into())
         } else if self.unlisted > 0 || self.troubles.iter().any(|it| it.cause >= Cause::Unreported)
@@ -225,6 +230,14 @@ impl Verdict {
             (Condition::Healthy, text)
         }
     }
+}
+
+/// Whether a slot may be one of those for which views hold an empty start back. Only reports tell
+/// which they are, and such a start gets none.
+fn may_wait_for_folder(view: &View, config: &SlotConfig) -> bool {
+    let holders = || config.holders.iter().filter_map(|&peer| view.member(peer));
+    let mut held = holders().filter(|it| it.awaits_folder() && !it.lost);
+    held.any(|held| holders().any(|it| it.is_up() && it.has_restarted_since(held)))
 }
 
 /// The first role of each declared kind that no member runs, and how many it has.
@@ -285,6 +298,10 @@ impl Cause {
             Cause::Uncompared => "has yet to compare its copies since it lost a fellow holder",
             Cause::Undelivered => "has not received its copy of some new chunks",
             Cause::Leftovers => "keeps data of slots that it has left, until their holders have it",
+            Cause::KeptRoles => {
+                "is back on a folder that `declare-lost` gave up. Calls that only it had are in its \
+                 files `kept-*`, and not in the roles. Move those files away to end this report"
+            }
             Cause::Unreported => "has not reported on its copies",
         }
     }

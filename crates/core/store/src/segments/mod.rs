@@ -255,6 +255,7 @@ pub struct Segments<T> {
     damaged: BTreeSet<u32>,
     /// Nothing is written until it is known which numbers are free.
     awaits_numbers: bool,
+    is_held: bool,
     holdings: Holdings,
     loads: Loads<T>,
     foresight: Foresight,
@@ -312,6 +313,7 @@ impl<T> Segments<T> {
             keeps_segments: false,
             damaged: BTreeSet::new(),
             awaits_numbers: false,
+            is_held: false,
             holdings,
             loads: Loads::new(),
             foresight: Foresight::default(),
@@ -350,6 +352,16 @@ impl<T> Segments<T> {
     /// Keeps the store from opening until [`number_after`](Self::number_after) has been called.
     pub fn await_numbers(&mut self) {
         self.awaits_numbers = true;
+    }
+
+    /// While this is set, it writes to no segment, and so does not open.
+    pub fn set_held(&mut self, is_held: bool) {
+        self.is_held = is_held;
+    }
+
+    /// Whether it is.
+    pub fn is_held(&self) -> bool {
+        self.is_held
     }
 
     /// Says that a record elsewhere names segments up to this one. Their files may have been
@@ -809,7 +821,7 @@ impl<T> Segments<T> {
         if let Some(recovery) = &mut self.recovery {
             recovery.retry(cx, &mut self.jobs);
             self.recover(cx);
-        } else if !self.awaits_numbers {
+        } else if !self.awaits_numbers && !self.is_held {
             self.keep_up(cx);
             self.commit(cx);
             self.mark_next(cx);
@@ -824,7 +836,7 @@ impl<T> Segments<T> {
 
     /// When [`flush`](Segments::flush) is next needed.
     pub fn deadline(&self) -> Time {
-        let due = || match self.awaits_numbers {
+        let due = || match self.awaits_numbers || self.is_held {
             false => self
                 .upkeep
                 .deadline()

@@ -145,6 +145,7 @@ impl<'a> Draft<'a> {
                 self.list_anchor(name, incarnation, anchor.clone())
             }
             Edit::Region { peer, ref region } => self.propose_region(peer, region),
+            Edit::Replaced(ref part) => self.list_replaced(part),
             Edit::ColdStart(number) => self.start_cold(number),
             Edit::Reach { peer, incarnation, reach } => self.list_reach(peer, incarnation, reach),
             Edit::Recall(ref recall) => self.recall(recall),

@@ -19,6 +19,7 @@ mod owner;
 mod partings;
 mod recall;
 mod regions;
+mod replaced;
 mod revoked;
 mod roster_edits;
 mod row;
@@ -35,6 +36,7 @@ pub use leftovers::{CopyReports, Need};
 pub use lost_chunks::{LossReport, LostChunk, MAX_LOST_CHUNKS, Sighting};
 pub use old_addresses::OldAddress;
 pub use recall::Recall;
+pub use replaced::Replaced;
 pub use roster_edits::ANCHOR_BYTES;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
@@ -100,6 +102,7 @@ struct Body {
     /// The hosts that are shut out.
     revoked: Arc<BTreeSet<SmolStr>>,
     regions: Arc<regions::Regions>,
+    replaced: Arc<Vec<Replaced>>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

@@ -70,7 +70,7 @@ type MayBeDead = Vec<PeerId>;
 /// as far as there are any.
 type Heard = Vec<(SlotId, Holders)>;
 
-/// Follows the regions, if any member has been declared lost.
+/// Follows the regions, if any member has been declared lost. What take-overs have left follows it, if anything.
 type GivenUp = Vec<(PeerId, ViewVersion)>;
 
 impl View {
@@ -131,11 +131,14 @@ impl View {
                 let heard = self.unusual_slots().map(|slot| (slot, self.slot(slot).heard));
                 let last: (MayBeDead, Heard) =
                     (dead.collect(), heard.filter(|it| !it.1.is_empty()).collect());
-                let Body { skip, old_addresses, regions, .. } = &self.body;
+                let Body { skip, old_addresses, regions, replaced, .. } = &self.body;
                 let all = (0..).map(PeerId).zip(members.iter());
                 let given_up: GivenUp =
                     all.filter_map(|(peer, it)| Some((peer, it.given_up?))).collect();
-                if !given_up.is_empty() {
+                if !replaced.is_empty() {
+                    bytes =
+                        encode(&(last, skip, old_addresses, regions, given_up, replaced), bytes);
+                } else if !given_up.is_empty() {
                     bytes = encode(&(last, skip, old_addresses, regions, given_up), bytes);
                 } else if !regions.is_empty() {
                     bytes = encode(&(last, skip, old_addresses, regions), bytes);
@@ -201,7 +204,7 @@ impl View {
         let (debts, rest) = take_addition::<Debts>(rest, &header).map_err(damaged)?;
         let (uplinks, mut rest) = take_addition::<Uplinks>(rest, &header).map_err(damaged)?;
         let (mut partings, mut skip, mut old_addresses, mut beginnings) = Default::default();
-        let (mut revoked, mut regions) = Default::default();
+        let (mut revoked, mut regions, mut replaced) = Default::default();
         if header.rules >= 5 {
             ((partings, lost_chunks.accepted), rest) =
                 take_addition(rest, &header).map_err(damaged)?;
@@ -237,7 +240,12 @@ impl View {
                 (regions, rest) = take_addition(rest, &header).map_err(damaged)?;
             }
             if header.rules >= 6 && !rest.is_empty() {
-                for (peer, at) in take_addition::<GivenUp>(rest, &header).map_err(damaged)?.0 {
+                let given_up: GivenUp;
+                (given_up, rest) = take_addition(rest, &header).map_err(damaged)?;
+                if !rest.is_empty() {
+                    replaced = take_addition(rest, &header).map_err(damaged)?.0;
+                }
+                for (peer, at) in given_up {
                     if members.get(peer.0).is_none() {
                         return Err(DecodeError::Damaged("it gives up no member".into()));
                     }
@@ -298,6 +306,7 @@ impl View {
             old_addresses,
             revoked,
             regions,
+            replaced,
             ..body.map_err(DecodeError::Damaged)?
         };
         let view = body.seal(None);
@@ -435,6 +444,7 @@ impl Body {
             lost_chunks: Arc::default(),
             revoked: Arc::default(),
             regions: Arc::default(),
+            replaced: Arc::default(),
             lone_starts: Arc::default(),
             partings: Arc::default(),
             skip: None,
@@ -471,6 +481,7 @@ impl Body {
             if self.header.rules >= 6 { encode(&self.beginnings, covered) } else { covered };
         let covered = self.revoked.iter().fold(covered, |covered, it| encode(it, covered));
         let covered = self.regions.iter().fold(covered, |covered, it| encode(&it, covered));
+        let covered = self.replaced.iter().fold(covered, |covered, it| encode(it, covered));
         View {
             digest: Hash::of(&covered),
             body: self,

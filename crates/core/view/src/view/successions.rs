@@ -3,9 +3,9 @@
 //! That folder may be a clone, whose original wrote on and then crashed. An old copy is a part of what
 //! was found, and such an original goes further. No view lies between the two, so nothing else tells.
 //!
-//! A blank or damaged folder takes no slot on by itself, and may only have stood in for the true one. So
-//! the folder that it followed stays out only where the slots have no need of it, or an order has
-//! given up that very peer's data.
+//! A damaged folder takes no slot on by itself. So the folder that it followed stays out only where the
+//! slots have no need of it, or an order has given up that very peer's data. A blank one may only have
+//! stood in for a late volume, so the folder that it followed joins, and keeps what an order has given up.
 
 use super::View;
 use super::draft::{Applied, Draft, require};
@@ -85,7 +85,6 @@ impl View {
             Some(found) => found.map_or(Reach::UNKNOWN, |it| it.1),
             // Its own may have been forgotten.
             None if later.len() == KEPT => return Some(true),
-            None if member.wiped > own.version() => Reach::UNKNOWN,
             None => return Some(false),
         };
         if found.is_damaged {
@@ -110,6 +109,19 @@ impl View {
             }
         }
         reach.map(|it| it.passes(found))
+    }
+
+    /// If a blank start of `peer` has replaced the folder with the view `own`, and an order has let slots go
+    /// on without what that had, the view which admitted that start.
+    pub fn has_given_up_folder(
+        &self,
+        peer: PeerId,
+        own: &View,
+        has_used: impl Fn(Incarnation) -> bool,
+    ) -> Option<ViewVersion> {
+        let (member, last) = (self.member(peer)?, own.member(peer)?.admitted);
+        let is_replaced = member.wiped > last && !member.incarnation.is_some_and(has_used);
+        (is_replaced && member.given_up > Some(last)).then_some(member.wiped)
     }
 
     /// Whether a cold start came right after `earlier`, and most members have since been in doubt.

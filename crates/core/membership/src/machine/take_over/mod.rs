@@ -55,8 +55,15 @@ impl TakeOvers {
         Some(&warrant.absent)
     }
 
+    /// Whether the process waits to hear if a take-over has ended its history, and acknowledges nothing meanwhile.
+    #[inline]
+    pub fn is_in_question(&self, now: Time) -> bool {
+        now < self.replacing.in_question_until
+    }
+
     /// Views go on, so no vote is waived any more.
-    pub fn on_majority(&mut self, history: History) {
+    pub fn on_majority(&mut self, history: History, proven_since: Option<Time>) {
+        self.replacing.proven_since = proven_since.unwrap_or_default();
         if let Some(warrant) = self.warrant.as_mut().filter(|_| !history.is_pending()) {
             warrant.until = Time(0);
         }
@@ -121,6 +128,10 @@ impl Membership {
             TakeOverMessage::Runs { by, goes_on } => {
                 return self.on_replaced_runs(cx, (from, sender), by, goes_on);
             }
+            TakeOverMessage::AskWhetherItRan { by, age } => {
+                return self.on_ask_whether_it_ran(cx, from, by, age);
+            }
+            TakeOverMessage::Ran { by } => return self.take_overs.replacing.on_fellow_ran(by),
             TakeOverMessage::Fetch(contact) => {
                 if self.take_overs.contacts.contains_key(&contact) {
                     Message::TakeOver(TakeOverMessage::Report(from)).send(cx, contact);
