@@ -17,7 +17,7 @@ pub enum Prospect {
     Untried,
     /// It has done so this often.
     Repeated(u8),
-    /// The peer is silent.
+    /// The peer is silent, or not ready for it.
     Trial,
 }
 

@@ -211,6 +211,11 @@ impl Contacts {
         self.list.iter_mut().find(|contact| contact.peer == peer)
     }
 
+    /// Whether no request is on its way.
+    pub fn is_idle(&self) -> bool {
+        self.list.iter().all(|contact| contact.heard != Heard::Nothing)
+    }
+
     pub fn is_untried(&self) -> bool {
         self.attempts == 0
     }
