@@ -17,11 +17,11 @@ pub enum Prospect {
     Untried,
     /// It has done so this often.
     Repeated(u8),
-    /// The peer is silent, or not ready for it.
+    /// The peer is down, its site is silent, or it is not ready for it.
     Trial,
 }
 
-/// Limits the requests that are repeated, go to a silent peer, or are for operations that have waited long.
+/// Limits the requests that are repeated, go to a silent site, or are for operations that have waited long.
 ///
 /// In an outage, operations pile up, and all would land on the peers as they come back. Here only
 /// answers earn such requests, as in TCP's slow start. So a backlog goes faster while hosts are prompt,
