@@ -14,4 +14,6 @@
 
 Nothing says whose a deleted file was, so it is taken from the deleter's share first. A token that replaces another's files in a shared dataset thus leaves that one paying for some of its own. The sum stays right, and nobody's count rises by it. Beyond 64 payers, or 64 versions with shares, a version's publisher pays.
 
+No other order of taking shares can mend it. Let one token put `a/` and another `b/`, of equal sizes, with `--keep 1`, or the reverse. Both histories leave the same tree and the same shares, and a replacement of `a/` must lower a different token's count in each. So it takes a stored payer for each file or chunk, which is a new format, and has not been tried.
+
 **Tests.** `payers.rs` among the trees' tests. It has a model of three tokens, but no crashes.

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, fs, iter::successors, path::Path};
 
 const CLIENT_FILES: [(&str, Access); 3] =
     [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)];
-/// A client's file outlasts so many finished rotations. TLS takes no chain that is much longer.
+/// A named token's file that is not used outlasts so many finished rotations. TLS takes no chain that is much longer.
 const BRIDGES: usize = 4;
 
 /// The secret from which every credential of one fabric comes. No running peer needs it.
@@ -261,8 +261,9 @@ impl Authority {
         );
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let names = [tls::ANY_PEER.into(), tls::TAKES_PROOFS.into(), tls::subject(name)];
-        let mut params =
-            CertificateParams::new(Vec::from_iter(names.into_iter().chain(terms.names())))?;
+        let settled = self.retiring.is_none().then(|| super::succession::SETTLED.into());
+        let names = names.into_iter().chain(settled).chain(terms.names());
+        let mut params = CertificateParams::new(Vec::from_iter(names))?;
         params.distinguished_name.push(DnType::CommonName, name);
         let sole = self.sole.as_ref().filter(|sole| sole.name == name);
         let mut credentials = Credentials {
@@ -316,7 +317,11 @@ impl Passes {
     }
 
     fn client(&self, access: Access) -> ClientCredentials {
-        ClientCredentials { token: self.token(access).into(), authority: self.certificate.clone() }
+        ClientCredentials {
+            token: self.token(access).into(),
+            authority: self.certificate.clone(),
+            file: None,
+        }
     }
 
     fn digests(&self, shown: fn(&str) -> Vec<u8>) -> TokenDigests {

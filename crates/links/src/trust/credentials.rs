@@ -4,7 +4,7 @@ use super::{Terms, file};
 use anyhow::Result;
 use selvedge_types::{FabricId, SmolStr, net::Access};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Recognises a fabric's tokens without holding them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,6 +98,9 @@ pub struct ClientCredentials {
     pub token: String,
     /// The certificate of the fabric's authority, in PEM.
     pub authority: String,
+    /// Where they were loaded from. A named token's file is given the new key after a rotation.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
 }
 
 impl ClientCredentials {
@@ -108,8 +111,15 @@ impl ClientCredentials {
         file::save(path.as_ref(), Self::KIND, self)
     }
 
+    /// The same for a file that exists, whose owner and mode stay.
+    pub(super) fn save_over(&self, path: &Path) -> Result<()> {
+        let path = path.canonicalize()?;
+        file::save_like(&path, Self::KIND, self, Some(path.metadata()?))
+    }
+
     /// Reads the file.
     pub fn load(path: impl AsRef<Path>) -> Result<ClientCredentials> {
-        file::load(path.as_ref(), Self::KIND)
+        let file = std::path::absolute(&path).ok();
+        Ok(ClientCredentials { file, ..file::load(path.as_ref(), Self::KIND)? })
     }
 }

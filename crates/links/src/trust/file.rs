@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::{fs, io::Write, path::Path};
 
 const FORMAT: u32 = 1;
@@ -16,6 +17,16 @@ struct Versioned<T> {
 
 /// Durably replaces the file at `path`.
 pub fn save(path: &Path, kind: &str, content: &impl Serialize) -> Result<()> {
+    save_like(path, kind, content, None)
+}
+
+/// The same, with the owner and the mode of an `old` one.
+pub fn save_like(
+    path: &Path,
+    kind: &str,
+    content: &impl Serialize,
+    old: Option<fs::Metadata>,
+) -> Result<()> {
     let text = toml::to_string(&Versioned { format: FORMAT, kind: kind.into(), content })?;
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
@@ -23,6 +34,10 @@ pub fn save(path: &Path, kind: &str, content: &impl Serialize) -> Result<()> {
         fs::create_dir_all(folder)?;
         // A temporary file is created with mode 0600.
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        if let Some(old) = old {
+            fchown(file.as_file(), Some(old.uid()), Some(old.gid()))?;
+            file.as_file().set_permissions(old.permissions())?;
+        }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

@@ -9,6 +9,7 @@ pub mod named;
 pub mod proof;
 mod s3_keys;
 mod signing;
+mod succession;
 pub(crate) mod terms;
 pub(crate) mod tls;
 

@@ -1,6 +1,6 @@
 //! TLS 1.3 under a fabric's authority.
 
-use super::{ClientCredentials, Credentials};
+use super::{ClientCredentials, Credentials, named, succession::Follower};
 use anyhow::{Context, Result, ensure};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -39,7 +39,11 @@ pub fn has_name(tls: &CommonState, name: &str) -> bool {
 
 /// How a native client dials.
 pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
-    Ok(finish(dialler(&credentials.authority)?.with_no_client_auth()))
+    let mut config = dialler(&credentials.authority)?.with_no_client_auth();
+    if named::is_named(&credentials.token) {
+        config.dangerous().set_certificate_verifier(Arc::new(Follower::of(credentials)?));
+    }
+    Ok(finish(config))
 }
 
 /// How a peer dials and accepts.
@@ -85,7 +89,7 @@ fn finish(mut config: ClientConfig) -> Arc<ClientConfig> {
     Arc::new(config)
 }
 
-fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
+pub(super) fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
     let damaged = "the authority's certificate is damaged";
     let mut roots = RootCertStore::empty();
     for certificate in certificates(authority).context(damaged)? {
@@ -100,7 +104,7 @@ pub(super) fn certificates(pem: &str) -> Option<Vec<CertificateDer<'static>>> {
     (!all.is_empty()).then_some(all)
 }
 
-fn provider() -> Arc<CryptoProvider> {
+pub(super) fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![aws_lc_rs::kx_group::X25519],

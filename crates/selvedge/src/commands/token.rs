@@ -106,7 +106,7 @@ pub fn run(Args { action }: Args, _: &Program) -> Result<ExitCode> {
             let authority = fabric.options()?.credentials.authority;
             fabric.run(async |session| {
                 let (token, made) = session.client.create_token(grant, expires).await?;
-                let credentials = ClientCredentials { token, authority };
+                let credentials = ClientCredentials { token, authority, file: None };
                 if let Some(Err(error)) = out.map(|path| credentials.save(path)) {
                     session.client.revoke_token(&made.grant.name).await?;
                     return Err(error).context("no token was made");
