@@ -19,6 +19,6 @@ Health is `degraded`, and names the peer, until an operator has moved them away.
 
 **What it costs the promise on clones.** The original of an *empty* clone, whose peer was declared lost, stayed out and reported a fork. Now it joins, its chunks mix in, and its roles are kept and reported. The originals of whole and damaged clones stay out as before.
 
-**What is left.** The calls don't return to their roles, and no command reads the copies. A folder that returns after an order with no other start in between keeps no copy.
+**What is left.** The calls don't return to their roles, and no command reads the copies. A folder that returns after an order with no other start in between keeps no copy. The same rule would do there, for a peer that shared a slot with another that was given up. It was not built, since it would touch most returns after an order, and the sweeps had yet to meet a copy.
 
-**Tests.** Two in `late_volumes.rs`, of which one cuts the power at many moments of the start, and an expected failure. In `forks.rs`, the empty clone has left `originals_stay_out_and_whole_once_an_order_has_let_their_harmed_clones_go_on` for a test of its own.
+**Tests.** Two in `late_volumes.rs`, of which one cuts the power at many moments of the start, and two expected failures. In `forks.rs`, the empty clone has left `originals_stay_out_and_whole_once_an_order_has_let_their_harmed_clones_go_on` for a test of its own.

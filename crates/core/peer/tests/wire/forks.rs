@@ -236,21 +236,30 @@ fn a_crashed_original_with_no_view_since_the_copy_stays_apart_from_a_majority_of
 #[test]
 fn a_clone_that_loses_power_before_it_has_noted_its_end_still_keeps_its_original_out() {
     let (mut fabric, originals) = cloned_before(put_all);
+    let has_chunk = |disk: &Disk| disk.files().any(|it| it.0.ends_with(".seg"));
+    let node = fabric.disks.iter().position(has_chunk).unwrap();
     // Its journal of views opens, and then gets no further while its data is read.
-    fabric.stalled = Some((0, Area::Chunks));
-    fabric.start(0);
+    fabric.stalled = Some((node, Area::Chunks));
+    fabric.start(node);
     fabric.wait(2);
-    fabric.stalled = Some((0, Area::Views));
+    fabric.stalled = Some((node, Area::Views));
+    let segments = |fabric: &Fabric| {
+        let files = fabric.disks[node].files().filter(|it| it.0.ends_with(".seg"));
+        Vec::from_iter(files.map(|it| (it.0.clone(), it.1.len())))
+    };
+    let found = segments(&fabric);
     fabric.wait(5);
+    assert_eq!(segments(&fabric), found, "it looks longer than it was");
     // The next start drops the operations that wait.
-    fabric.start(0);
+    fabric.start(node);
     fabric.stalled = None;
     cut_power(&mut fabric);
-    fabric.disks[0] = originals[0].clone();
-    fabric.start(0);
+    assert_ne!(segments(&fabric), found, "no start has written the last batch again");
+    fabric.disks[node] = originals[node].clone();
+    fabric.start(node);
     fabric.wait(40);
-    assert!(!fabric.peers[0].as_ref().unwrap().is_listed(), "it has joined");
-    assert!(names_fork(&fabric, 0));
+    assert!(!fabric.peers[node].as_ref().unwrap().is_listed(), "it has joined");
+    assert!(names_fork(&fabric, node));
 }
 
 /// Its word that it is damaged must not stand for a later start that goes on from its data.

@@ -330,6 +330,24 @@ fn known_issue_calls_that_an_order_gave_up_do_not_return_to_their_roles() {
 }
 
 #[test]
+#[should_panic(expected = "calls have vanished under healthy")]
+fn known_issue_peers_that_were_only_off_at_their_orders_keep_no_copy_of_their_roles() {
+    let mut fabric = written(5);
+    fabric.peers[4] = None;
+    fabric.wait(10);
+    assert_all_have(&mut fabric, 1);
+    cut_power(&mut fabric);
+    [0, 3, 4].into_iter().for_each(|node| fabric.start(node));
+    fabric.wait(20);
+    [1, 2].into_iter().for_each(|node| declare_lost(&mut fabric, node));
+    assert!(append_to_all(&mut fabric).contains(&Some(1)), "only those two had some values");
+    let own = fabric.disks.clone();
+    mount(&mut fabric, &own);
+    let health = fabric.peers[0].as_ref().unwrap().health(fabric.now());
+    assert_ne!(health.condition, Condition::Healthy, "calls have vanished under healthy");
+}
+
+#[test]
 fn one_late_volume_needs_no_order_though_another_holder_is_still_off() {
     for size in [5, 7] {
         let mut fabric = written(size);
