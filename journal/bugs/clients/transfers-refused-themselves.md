@@ -13,3 +13,7 @@
 **Tests.** `a_dataset_is_not_refused_for_the_line_that_it_fills_itself` fails on all four seeds without the wait. `only_the_requests_past_the_limit_are_refused_at_a_full_line`. Live, every case of the find now passes.
 
 **Cost.** A native program that begins files faster than its line carries them is slowed down, and no longer refused.
+
+## Still open
+
+The first test failed on 4 seeds of 121, and on 1 of 80 after callers got their slow start. That one was seed 80, where one of the 600 reads ended with "no answer from peer-0". No gateway takes part, so the confirmations that slowed commits are not the cause. It has not been traced further.
