@@ -31,7 +31,8 @@ impl Router {
             RequestKind::Batch { role, requests, heat } => {
                 (role, Some(Demand::Batch(*requests, *heat)))
             }
-            _ if op.is_gathered() => return,
+            // Retries and backlogs say nothing of the demand, and word of a heat goes to every process.
+            _ if op.is_gathered() || op != OpId::request(op.number(), 0) => return,
             RequestKind::Call { invocation, id, .. } if may_be_gathered(invocation, Some(id)) => {
                 (&invocation.role, Some(Demand::Caller(from)))
             }
