@@ -65,14 +65,10 @@ impl Patience {
     }
 
     /// Peers have gone or come back, which explains the backlog so far, unless that keeps happening.
-    /// If they `are_back`, so may be the room for what is being refused, and the shortage begins anew.
-    pub fn forgive(&mut self, now: Time, are_back: bool) {
+    pub fn forgive(&mut self) {
         if self.forgiven < MOST_FORGIVEN {
-            self.forgiven += core::mem::take(&mut self.standing) * (!self.is_spent(now)).into();
+            self.forgiven += core::mem::take(&mut self.standing);
             (self.excess, self.lasted) = (0, Duration::ZERO);
-            if are_back && self.is_spent(now) {
-                (self.spent_until, self.forgiven) = (now, self.forgiven + STANDS_FOR);
-            }
         }
     }
 

@@ -105,9 +105,9 @@ impl Lobbies {
     }
 
     /// See [`Lobby::forgive`].
-    pub fn forgive(&mut self, now: Time, are_back: bool) {
-        self.modest.forgive(now, are_back);
-        self.rest.forgive(now, are_back);
+    pub fn forgive(&mut self) {
+        self.modest.forgive();
+        self.rest.forgive();
     }
 
     /// Queues an operation. `is_past_limit` judges a number of them, and the caller has `offered`.

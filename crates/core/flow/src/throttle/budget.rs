@@ -37,9 +37,9 @@ impl RetryBudget {
         self.0.paid_until().before(REFILL * (share - 1))
     }
 
-    /// Counts one.
+    /// Counts one. Those that go unasked, as when a read follows a referral, leave no debt.
     pub fn take(&mut self, now: Time) {
-        self.0.charge(now, REFILL);
+        self.0.charge(now, REFILL.min((REFILL * BURST).saturating_sub(self.0.debt(now))));
     }
 
     /// Takes a hedge against a queue, and says whether there was one. Those are not given back.

@@ -139,20 +139,14 @@ fn a_shortage_that_passes_refuses_nothing() {
 }
 
 #[test]
-fn refusals_end_when_peers_come_back_but_not_when_they_go_nor_again_and_again() {
-    let refused_after = |are_back, times| {
-        let mut plant = Plant::default();
-        plant.run(2, [500; 2]);
-        plant.run(20, [1500; 2]);
-        let forgive = |_| {
-            let now = Time(plant.now_ms * 1_000_000);
-            plant.callers.iter_mut().for_each(|it| it.lobby.forgive(now, are_back));
-            plant.run(2, [1500; 2])[0].refused
-        };
-        (0..times).map(forgive).last().unwrap()
-    };
-    assert_eq!(refused_after(true, 1), 0);
-    assert!(refused_after(false, 1) > 800 && refused_after(true, 10) > 800);
+fn refusals_pause_for_15_s_while_peers_are_starting() {
+    let mut plant = Plant::default();
+    plant.run(2, [500; 2]);
+    assert!(plant.run(20, [1100; 2])[0].refused > 0);
+    let now = Time(plant.now_ms * 1_000_000);
+    plant.callers.iter_mut().for_each(|it| it.window.recover(now));
+    assert_eq!(plant.run(14, [1100; 2])[0].refused, 0);
+    assert!(plant.run(8, [1100; 2])[0].refused > 0);
 }
 
 #[test]

@@ -104,7 +104,7 @@ impl Get {
         self.lacked.take_if(|epoch| *epoch != config.epoch);
         if first {
             if let Some(visit) = &self.visit {
-                if run.may_read(visit.home) {
+                if run.may_spend(visit.home) && run.may_read(visit.home) {
                     visit.begin(run, self.hash);
                 }
                 return None;

@@ -85,8 +85,8 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         _ => Place::Seat,
     };
     let wait = match place {
-        Place::None => return Err(shed(run, task.blame(run.view, &refusal))),
-        Place::Standing => {
+        Place::None if !run.is_recovering => return Err(shed(run, task.blame(run.view, &refusal))),
+        Place::None | Place::Standing => {
             precedence.has_stood = true;
             LOOKS_WITHIN * 3 / 4
         }

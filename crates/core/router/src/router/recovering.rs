@@ -13,22 +13,36 @@ use selvedge_types::{Cx, Duration, PeerId};
 const SILENCE: Duration = Duration::from_millis(1500);
 
 impl Router {
-    /// Sends little until answers come. In a small fabric, nothing that callers send could swamp it.
+    /// In a small fabric, nothing that callers send could swamp the peers that start.
+    fn is_large(&self, cx: &Cx) -> bool {
+        self.view.as_ref().is_some_and(|it| it.roster_len() > cx.probe.scale.patient)
+    }
+
+    /// The caller's own site is coming back. A process that starts with it has heard nothing yet.
+    pub(super) fn on_home_starting(&mut self, cx: &mut Cx) {
+        if cx.now <= self.opens_at || self.counters.requests == 0 {
+            self.start_again(cx);
+        } else if self.is_large(cx) && !self.window.is_recovering(cx.now) {
+            self.window.recover(cx.now);
+        }
+    }
+
+    /// Sends little until answers come.
     pub(super) fn start_again(&mut self, cx: &mut Cx) {
-        if self.view.as_ref().is_some_and(|it| it.roster_len() > cx.probe.scale.patient) {
+        if self.is_large(cx) {
             cx.mark("router-starts-again");
             self.window.start_cold(cx.now);
         }
     }
 
-    /// Starts again if no peer answers, and moves what a cold window has passed over to the backlog.
+    /// Starts again if no peer answers, and moves what the window has passed over in a recovery to the backlog.
     /// It is no sign of an overload, and must not make what follows late.
     pub(super) fn recover(&mut self, cx: &mut Cx) {
         if cx.now - self.unanswered_since > SILENCE {
             self.unanswered_since = cx.now;
             self.start_again(cx);
         }
-        while self.window.is_cold(cx.now)
+        while self.window.is_recovering(cx.now)
             && let Some(id) = self.lobby.pop_offered_before(cx.now.before(FRESH))
         {
             if let Some(op) = self.ops.get_mut(&id) {

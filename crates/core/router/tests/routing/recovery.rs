@@ -4,8 +4,8 @@ use crate::caller::{Caller, Sent};
 use crate::roles::call;
 use selvedge_router::Router;
 use selvedge_types::operation::Operation;
-use selvedge_types::request::{RequestKind, Response};
-use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, PeerId};
+use selvedge_types::request::{Request, RequestKind, Response};
+use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, PeerId};
 use selvedge_view::Edit;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -62,7 +62,7 @@ impl Reader {
         for _ in 0..100 * seconds {
             for _ in 0..2 {
                 let chunk = Bytes::from(self.chunks.len().to_string());
-                caller.submit(Operation::GetHeld(Hash::of(&chunk)));
+                caller.submit(Operation::Get(Hash::of(&chunk)));
                 self.chunks.insert(Hash::of(&chunk), chunk);
             }
             let end = caller.now + Duration::from_millis(10);
@@ -78,7 +78,7 @@ impl Reader {
             let due = self.on_their_way.len().saturating_sub(hundredths.unwrap_or(0));
             for sent in self.on_their_way.drain(..due).flatten().filter(|_| hundredths.is_some()) {
                 match sent.request.kind {
-                    RequestKind::Get(hash) => {
+                    RequestKind::Get(hash) | RequestKind::GetCached { hash, .. } => {
                         caller.answer_with(&sent, Response::Chunk, self.chunks[&hash].clone())
                     }
                     _ => caller.answer(&sent, Response::Pong),
@@ -129,6 +129,21 @@ fn a_backlog_is_served_in_time_once_peers_answer() {
     reader.run(4, None);
     let [_, served, failed] = reader.run(3, Some(4));
     assert!(failed == 0 && served > 9 * 200 - 20, "{served} served, {failed} failed");
+}
+
+#[test]
+fn a_view_does_not_let_a_backlog_of_reads_go_to_the_cache_at_once() {
+    let mut reader = Reader::in_a_blackout();
+    reader.run(4, None);
+    let caller = &mut reader.caller;
+    let home = caller.view.site_members(caller.view.find_site("s0").unwrap()).to_vec();
+    for to in home {
+        let request = Request::new(OpId::ping(caller.now), RequestKind::Ping);
+        caller.answer(&Sent { to, request, body: Bytes::new() }, Response::Pong);
+    }
+    caller.edit(Vec::new());
+    let sent = caller.drain().len();
+    assert!((32..=64 + 200).contains(&sent), "{sent}: more than the budget and the last second's");
 }
 
 #[test]
