@@ -195,6 +195,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [4,000 processes on one machine](measurements/one-machine.md)
 - [Pauses and a cut, on a model of one-core hosts](measurements/pauses-and-cuts-on-one-core-hosts.md)
 - [Upkeep that wakes nobody](measurements/quiet-datagrams.md)
+- [Recovery on 280 machines of one core](measurements/recovery-on-280-machines.md)
 - [Requests per core](measurements/requests-per-core.md)
 - [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
@@ -277,6 +278,8 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A restore reopened what had been closed](bugs/access/a-restore-reopened-datasets.md)
 - [A stranger's stamp asked a catalog's owner](bugs/access/a-strangers-stamp-asked-an-owner.md)
+- [A token's file kept the old key](bugs/access/a-tokens-file-kept-the-old-key.md)
+- [An idle mirror stayed public, and archives took credentials](bugs/access/an-idle-mirror-stayed-public.md)
 - [Dead credentials opened other doors, and failed ones closed public data](bugs/access/dead-credentials-opened-doors.md)
 - [Dot segments led past a proxy's rule](bugs/access/dots-passed-a-proxys-rule.md)
 - [Leads about access, and what became of each](bugs/access/leads-about-access.md)
@@ -356,6 +359,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Clients
 
+- [A client kept to a starved gateway](bugs/clients/a-client-kept-to-a-starved-gateway.md)
 - [`--dir` lost to the environment, and a drop hit another fabric](bugs/clients/a-flag-lost-to-the-environment.md)
 - [The hold on a caller's chunks renewed itself](bugs/clients/a-hold-renewed-itself.md)
 - [A fetch's note went with its file, and five more faults of clients](bugs/clients/a-note-went-with-its-file.md)
@@ -424,6 +428,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A tag passed for a number, and `latest` led to a retired version](bugs/datasets/a-tag-passed-for-a-number.md)
 - [A token holder renewed the strangers' copy in a cache](bugs/datasets/a-token-holder-renewed-a-strangers-copy.md)
 - [A version was no tree that had existed](bugs/datasets/a-version-was-no-tree-that-existed.md)
+- [A watch hid its gaps](bugs/datasets/a-watch-hid-its-gaps.md)
 - [A guess was shown as a version's added bytes](bugs/datasets/added-bytes-were-a-guess.md)
 - [A full fabric's advice destroyed datasets](bugs/datasets/advice-destroyed-datasets.md)
 - [All text was called UTF-8](bugs/datasets/all-text-was-called-utf-8.md)
@@ -435,6 +440,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A commit acted long after its publisher had gone](bugs/datasets/commit-outlasted-its-publisher.md)
 - [The catalog believed any commit](bugs/datasets/commit-was-believed.md)
 - [Commits stopped at size, and at a hole](bugs/datasets/commits-stopped-at-size.md)
+- [Commits waited for confirmations of the view](bugs/datasets/commits-waited-for-confirmations.md)
 - [Crawlers under other names, and behind caches](bugs/datasets/crawlers-under-other-names.md)
 - [A path's date did not rise with its bytes](bugs/datasets/dates-did-not-rise.md)
 - [A fast clock left a dataset's dates in the future](bugs/datasets/dates-stayed-in-the-future.md)
@@ -459,6 +465,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One answer of an origin passed for proof](bugs/datasets/one-answer-of-an-origin-passed-for-proof.md)
 - [One catalog hid all datasets](bugs/datasets/one-catalog-hid-all-datasets.md)
 - [The fetch of one file did not resume](bugs/datasets/one-file-did-not-resume.md)
+- [Pages, editions and copies that passed for the origin's](bugs/datasets/pages-and-editions-that-passed.md)
 - [pip took a page for a whole folder](bugs/datasets/pip-took-a-page-for-a-folder.md)
 - [Python could not tell a slow gateway from a hung one](bugs/datasets/python-could-not-tell-slow-from-hung.md)
 - [Python's `publish` never ended](bugs/datasets/python-published-for-ever.md)
@@ -605,6 +612,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Orders
 
+- [What a late volume had vanished under `healthy`](bugs/orders/a-given-up-volume-came-back.md)
 - [A late body made a change young](bugs/orders/a-late-body-made-a-change-young.md)
 - [A sender's last word can always be late](bugs/orders/a-senders-last-word.md)
 - [A sleep ended a declared loss](bugs/orders/a-sleep-ended-a-declared-loss.md)
@@ -696,6 +704,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One read with a foreign argument restarted a peer](bugs/roles/a-foreign-argument-restarted-a-peer.md)
 - [A method that ran away undid a stop](bugs/roles/a-runaway-undid-a-stop.md)
 - [A slow read copies its role on the replicas](bugs/roles/a-slow-read-copies-its-role.md)
+- [A stamped read did not wait for an async call](bugs/roles/a-stamped-read-missed-async-calls.md)
 - [A step that only looked counted as a write, and its timer was dropped](bugs/roles/a-step-that-looked-counted-as-written.md)
 - [A timer outlived its own cancellation](bugs/roles/a-timer-outlived-its-own-cancellation.md)
 - [A `Value` rounded wide integers](bugs/roles/a-value-rounded-wide-integers.md)
@@ -726,6 +735,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [One wrong clock reading expired idempotency keys](bugs/roles/keys-that-expired-with-a-clock.md)
 - [A kind of role was denied from an old view](bugs/roles/kind-denied-from-an-old-view.md)
 - [A list of stored roles took two time limits](bugs/roles/list-of-roles-took-two-time-limits.md)
+- [A long text counted in full for each role that it was sent to](bugs/roles/long-texts-counted-in-full.md)
 - [A role that a macro wrote computed wrongly](bugs/roles/macro-written-role-lost-precedence.md)
 - [Many roles that read at once passed a replica's budget](bugs/roles/many-readers-passed-a-replicas-budget.md)
 - [A role at the memory budget could not get out](bugs/roles/memory-that-was-never-freed.md)
@@ -770,6 +780,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Timeouts deadlocked a cycle of roles](bugs/roles/timeouts-passed-for-sleeps.md)
 - [Repeating timers stopped, drifted and piled up](bugs/roles/timers-and-wrong-clocks.md)
 - [A timer's async method failed, and was never tried again](bugs/roles/timers-async-method-was-dropped.md)
+- [Timers waited for a spelling that no build would write again](bugs/roles/timers-waited-for-their-spelling.md)
 - [Tools showed a guess as a fact](bugs/roles/tools-showed-guesses-as-facts.md)
 - [Turns were counted, and not timed](bugs/roles/turns-were-counted-not-timed.md)
 - [An unloaded role keeps its generation](bugs/roles/unloaded-roles-keep-their-generation.md)

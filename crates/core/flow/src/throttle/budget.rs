@@ -2,9 +2,7 @@
 
 use selvedge_types::{Duration, RateLimit, Time};
 
-/// So many may be sent before any is answered.
-const BURST: u32 = 64;
-/// One more is allowed this often, so that the end of a silence is found.
+/// One more request is allowed this often, so that the end of a silence is found.
 const REFILL: Duration = Duration::from_millis(50);
 
 /// A hedge against a queue lengthens that queue, so it costs as much as this many retries.
@@ -30,16 +28,19 @@ pub enum Prospect {
 pub struct RetryBudget(RateLimit);
 
 impl RetryBudget {
+    /// So many may be sent before any is answered.
+    pub const BURST: u32 = 64;
+
     /// From when one more with this `prospect` may be sent, if no operation succeeds. The doubtful
     /// leave half, so that they never keep back a request which would be served.
     pub fn allows_from(&self, prospect: Prospect) -> Time {
-        let share = if prospect == Prospect::Untried { BURST } else { BURST / 2 };
+        let share = if prospect == Prospect::Untried { Self::BURST } else { Self::BURST / 2 };
         self.0.paid_until().before(REFILL * (share - 1))
     }
 
     /// Counts one. Those that go unasked, as when a read follows a referral, leave no debt.
     pub fn take(&mut self, now: Time) {
-        self.0.charge(now, REFILL.min((REFILL * BURST).saturating_sub(self.0.debt(now))));
+        self.0.charge(now, REFILL.min((REFILL * Self::BURST).saturating_sub(self.0.debt(now))));
     }
 
     /// Takes a hedge against a queue, and says whether there was one. Those are not given back.

@@ -7,6 +7,7 @@
 use super::Router;
 use crate::op::{FRESH, Standing, Task};
 use alloc::vec::Vec;
+use selvedge_flow::throttle::RetryBudget;
 use selvedge_types::{Cx, Duration, PeerId};
 
 /// By this time after a request, even an owner that is still at work has been asked again and has said so.
@@ -55,8 +56,16 @@ impl Router {
 
     /// Gives a pass to the first `most` of the operations that wait for a word from `peer`.
     pub(super) fn wake_waiters(&mut self, cx: &mut Cx, peer: PeerId, most: usize) {
-        let waiting: Vec<_> = self.waiters.for_word(peer).take(most).collect();
-        waiting.into_iter().for_each(|id| self.step(cx, id, Task::drive));
+        self.drive_in_turn(cx, self.waiters.for_word(peer).take(most).collect());
+    }
+
+    /// Gives each a pass. A few keep their order, and of more than the retry budget serves, the newest go first.
+    pub(super) fn drive_in_turn(&mut self, cx: &mut Cx, mut ids: Vec<u64>) {
+        ids.sort_unstable();
+        if ids.len() > RetryBudget::BURST as usize {
+            ids.reverse();
+        }
+        ids.into_iter().for_each(|id| self.step(cx, id, Task::drive));
     }
 
     /// Gives a pass to those that wait for the retry budget, while it lasts.

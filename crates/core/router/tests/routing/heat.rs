@@ -50,9 +50,9 @@ impl Owner {
             let from = Endpoint::Client(ClientId(self.calls % callers));
             self.peer.act(|router, cx| {
                 router.on_frame(cx.now, cx.now.before(wait));
-                router.on_request(cx, (from, OpId(1)), &kind, true);
+                router.on_request(cx, (from, OpId::request(1, 0)), &kind, true);
                 if self.asks_twice {
-                    router.on_request(cx, (from, OpId(2)), &kind, false);
+                    router.on_request(cx, (from, OpId::request(2, 0)), &kind, false);
                 }
             });
             for (_, heat, reach) in self.peer.heats() {
