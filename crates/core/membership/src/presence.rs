@@ -5,7 +5,7 @@ use crate::view_log::{Token, ViewLog};
 use crate::{Identity, Notice, SoleRights};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, string::String};
-use selvedge_types::{Cx, Hash, Incarnation, PeerId, SmolStr, Time};
+use selvedge_types::{Cx, Hash, Incarnation, PeerId, SmolStr, Time, TrustLevel};
 use selvedge_view::{Claim, Member, MemberRequest, RULES, View};
 
 /// A name counts once the members that resolve it to a start make a majority with that, or once so
@@ -204,15 +204,17 @@ impl Presence {
         let anchor = foothold.to_list(address, listed.and_then(|it| it.anchor.as_ref()));
         match (self.me().zip(member), self.ending) {
             (None, Ending::No) if view_log.has_start() && !self.was_admitted => {
+                let trust_level = view_log.trust_level(cx, member);
                 Some(ChangeRequest::Admit {
                     applicant: Box::new(self.identity.applicant()),
                     incarnation,
                     predecessor: member.and_then(|member| member.incarnation),
-                    trust_level: view_log.trust_level(cx, member),
+                    trust_level,
                     rules: RULES,
                     anchor,
                     has_address: foothold.has_address || cx.bug("member-trusts-claims"),
                     is_empty: !view_log.lineage.has_data,
+                    reach: view_log.lineage.word.filter(|_| trust_level == TrustLevel::Doubted),
                     card: self.card.clone().map(Into::into),
                     versions: (self.identity.versions.iter())
                         .filter(|(_, version)| *version != selvedge_view::FIRST_VERSION)

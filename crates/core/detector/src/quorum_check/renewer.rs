@@ -26,6 +26,8 @@ pub(crate) struct Renewer {
     proven: Option<Time>,
     /// The same of the last proof that was dropped because the clocks parted.
     voided: Option<Time>,
+    /// When a proof last ended a lapse.
+    regained: Option<Time>,
     /// The latest call for a fresh proof that is not yet met.
     wanted: Option<Time>,
     /// Since when it has been asking for a better proof, if it is.
@@ -51,6 +53,11 @@ impl Renewer {
     /// Whether contact has lapsed by this peer's own clock. A wall clock that is set does not do that.
     pub fn has_lapsed(&self, now: Time) -> bool {
         !self.has_majority(now) && self.voided.is_none_or(|since| now - since >= PROOF_LIFE)
+    }
+
+    /// Whether it has no proof, or has had one again for less than a proof's life.
+    pub fn has_lately_lapsed(&self, now: Time) -> bool {
+        !self.has_majority(now) || self.regained.is_some_and(|at| now - at < PROOF_LIFE)
     }
 
     pub fn deadline(&self) -> Time {
@@ -180,6 +187,9 @@ impl Renewer {
         let Some(since) = since.filter(|_| since >= self.proven) else { return false };
         assert!(since <= now, "a proof can't begin in the future");
         let was_stranded = self.is_stranded(dcx, now);
+        if self.proven.is_some() && !self.has_majority(now) {
+            self.regained = Some(now);
+        }
         let is_news = self.proven.replace(since) < Some(since);
         if is_news {
             self.lenders.helper = Some(from).filter(|_| !self.delegates.was_asked(from, asked));

@@ -15,6 +15,8 @@ pub(crate) struct RejoinPolicy {
     down_since: Option<Time>,
     /// When it last came back up.
     returned: Option<Time>,
+    /// When the proof that lets it return must have begun, unless any will do.
+    proof_from: Option<Time>,
     /// Whether it was marked down again soon after that.
     relapsed: bool,
     not_before: Time,
@@ -36,7 +38,12 @@ impl RejoinPolicy {
         if newly_down {
             self.down_since = Some(cx.now);
             self.relapsed = self.is_on_probation(cx.now);
-            renewer.want(dcx, cx.now);
+            // A proof that ends a lapse is news enough, and a fresh one has every peer pinged.
+            let was_cut_off = !self.relapsed && renewer.has_lately_lapsed(cx.now);
+            self.proof_from = (!was_cut_off).then_some(cx.now);
+            if !was_cut_off {
+                renewer.want(dcx, cx.now);
+            }
         }
         if self.relapsed && (newly_down || lost_neighbour) {
             cx.mark("watch-relapse");
@@ -64,7 +71,7 @@ impl RejoinPolicy {
         let state = dcx.view.member(dcx.me).map(|member| member.state);
         let was_with_site = !self.relapsed && state == Some(State::Down(Cause::SiteSilent));
         renewer.has_majority(now)
-            && renewer.proven_since() >= self.down_since
+            && renewer.proven_since() >= self.proof_from
             && (was_with_site || observer.missed(dcx, now) <= usize::from(!self.relapsed))
             && now >= self.not_before
     }

@@ -59,13 +59,16 @@ fn makes_pin(view: &View, edit: &Edit) -> bool {
 /// Makes this peer the proposer, if it stands in for many or has had to admit itself. A view prefers
 /// old members, and after the rest have restarted those are the dead. Each view would begin the search
 /// through their ranks again, and nobody would plan until the last of them was down.
-fn takeover(pcx: &ProposerCx) -> Option<Edit> {
+fn takeover(pcx: &ProposerCx, is_cold: bool) -> Option<Edit> {
     let peer = pcx.proposer_client.leader().filter(|_| !pcx.is_helper)?;
     let passed = pcx.view.succession().iter().take_while(|&&rank| rank != peer);
     let silent = passed.filter(|&&it| pcx.view.is_up(it) && !pcx.pending.has_convicted(it));
     // A process is admitted once, so that can't make two peers take turns either.
     let enough = if pcx.me.is_none() { 1 } else { MANY_RANKS };
-    (silent.count() >= enough).then_some(Edit::Preside { peer, incarnation: pcx.incarnation })
+    // In a large fabric it alone has the links to every group by now, and the requests.
+    let has_woken_it = is_cold && pcx.has_restarted && pcx.pending.is_patient(pcx.view);
+    let presides = silent.count() >= enough || pcx.me.is_none() && has_woken_it;
+    presides.then_some(Edit::Preside { peer, incarnation: pcx.incarnation })
 }
 
 /// The change that meets as many requests as the view allows, with at most `room` joiners, and
@@ -75,7 +78,7 @@ fn takeover(pcx: &ProposerCx) -> Option<Edit> {
 pub(super) fn compose(
     cx: &mut Cx,
     pcx: &mut ProposerCx,
-    planned: &[Edit],
+    (planned, absent): (&[Edit], &[Edit]),
     held: &BTreeSet<PeerId>,
     mut room: usize,
     is_announced: bool,
@@ -98,7 +101,7 @@ pub(super) fn compose(
     };
     let mut claims = BTreeMap::new();
     let mut is_first = |(name, address)| *claims.entry(address).or_insert(name) == name;
-    let mut ousted = Vec::new();
+    let (mut ousted, mut reaches) = (Vec::new(), Vec::new());
     for dated in pending.for_views().filter(|dated| dated.view <= view.version()) {
         must_conclude |= matches!(dated.request, ChangeRequest::Conclude(_))
             || dated.request.declared_loss().is_some();
@@ -146,6 +149,7 @@ pub(super) fn compose(
             edits.extend(dated.request.card());
             edits.extend(dated.request.anchor());
             ousted.extend(ousting);
+            reaches.extend(dated.request.reach(view));
         }
     }
     let view = pcx.view;
@@ -168,7 +172,10 @@ pub(super) fn compose(
     if edits.is_empty() && !must_conclude {
         return None;
     }
-    edits.extend(takeover(pcx));
+    if edits.iter().any(|it| matches!(it, Edit::Admit { .. })) {
+        edits.extend_from_slice(absent);
+    }
+    edits.extend(takeover(pcx, is_cold));
     let meets_start =
         |it: &Edit| matches!(it, Edit::Admit { .. } | Edit::Down { cause: Cause::EmptyFolder, .. });
     if view.rules() < RULES || is_cold && edits.iter().any(meets_start) {
@@ -176,6 +183,8 @@ pub(super) fn compose(
         let number = pcx.incarnation.0 ^ pcx.incarnation.0 >> 32 ^ view.version().0;
         edits.push(Edit::ColdStart(number as u32));
     }
+    // Only the cold start makes them owed.
+    edits.extend(reaches);
     // No process is admitted under older rules, so nothing else has to know them.
     if view.rules() < RULES {
         edits.insert(0, Edit::Rules(RULES));

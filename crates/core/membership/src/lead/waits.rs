@@ -23,7 +23,12 @@ impl Lead {
     /// When [`Lead::run`] has something to do, unless votes or requests come first.
     pub fn deadline(&self, pcx: &ProposerCx) -> Time {
         if let Some(fanout) = &self.fanout {
-            return fanout.retry_at;
+            // The quorum is about to run, so those who have started since are called without the usual rest.
+            let has_starters = pcx.pending.arrivals.is_some_and(|it| it.last > fanout.sent_at)
+                && pcx.pending.has_most_restarts(pcx.view);
+            let soon = fanout.sent_at + pcx.tuning.delegate_timeout + pcx.timeout_slack;
+            let is_hastened = has_starters && self.offering_since().is_none();
+            return if is_hastened { fanout.retry_at.min(soon) } else { fanout.retry_at };
         }
         let due = match pcx.pending.arrivals {
             _ if !self.planned.is_empty() => Time(0),
@@ -41,7 +46,13 @@ impl Lead {
         let not_before = if self.outbid_by > self.ceded { not_before } else { Time(0) };
         let due = due.max(not_before).max(pcx.rest_end()).max(quiet.unwrap_or_default());
         let due = due.max(self.pressed_until(pcx));
-        if due == Time::NEVER || pcx.is_first_in_rank || !pcx.pending.is_patient(pcx.view) {
+        // No earlier rank is merely slow if most of the roster has turned to this one.
+        let is_chosen = || !pcx.is_helper && pcx.pending.has_most_restarts(pcx.view);
+        if due == Time::NEVER
+            || pcx.is_first_in_rank
+            || !pcx.pending.is_patient(pcx.view)
+            || is_chosen()
+        {
             return due;
         }
         // A helper is called only after the first rank has had its time.

@@ -4,7 +4,7 @@ use super::Membership;
 use crate::Sighting;
 use crate::paxos::Phase;
 use crate::presence::Ending;
-use crate::requests::{Began, ChangeRequest, DatedRequest, Origin};
+use crate::requests::{AddressBook, Began, ChangeRequest, DatedRequest, Origin};
 use crate::tree::pass_on;
 use crate::voter::PaxosCall;
 use crate::wire::{Hop, MembershipMessage as Message, Receipt};
@@ -92,7 +92,12 @@ impl Membership {
     ) {
         match message {
             Message::Waiting(founder) => self.on_waiting(cx.now, founder),
-            Message::Hello => self.welcome(cx, from),
+            Message::Hello => {
+                if sender.view.0 > 0 && self.waits_among_many() {
+                    self.proposer_client.on_answer(from);
+                }
+                self.welcome(cx, from)
+            }
             Message::Welcome { fabric, source, .. } => {
                 self.on_welcome(cx, from, sender, fabric, source)
             }
@@ -113,6 +118,7 @@ impl Membership {
             Message::Call { topic, hop } => {
                 // If a rival has an earlier rank, it should have this peer's requests.
                 self.proposer_client.on_answer(from);
+                self.follow_call(from, hop);
                 self.on_call(cx, PaxosCall { from, topic, hop, value: body });
             }
             Message::Vote { topic, votes } => {
@@ -248,6 +254,30 @@ impl Membership {
         Message::Taken { id, missing }.send_with(cx, from, &body);
     }
 
+    /// Whether this is a restart in a large fabric that has yet to be admitted, as all are after a blackout.
+    pub(super) fn waits_among_many(&self) -> bool {
+        self.presence.has_restarted
+            && !self.presence.was_admitted
+            && self.view.as_ref().is_some_and(|view| self.pending.is_patient(view))
+    }
+
+    /// Shows such a restart the way to the proposer.
+    fn follow_call(&mut self, from: SocketAddr, hop: Hop) {
+        let Some(view) = self.view.as_ref().filter(|_| self.waits_among_many()) else {
+            return;
+        };
+        match hop {
+            Hop::Delegated if from != self.presence.identity.address => {
+                self.proposer_client.on_delegated_call(from, &mut self.pending)
+            }
+            Hop::ToUp | Hop::ToAll => {
+                let book = AddressBook { view, addresses: &self.addresses };
+                self.proposer_client.on_call_to_pass(book, from)
+            }
+            Hop::Delegated | Hop::Direct => {}
+        }
+    }
+
     pub(super) fn on_call(&mut self, cx: &mut Cx, paxos_call: PaxosCall) {
         let version = paxos_call.topic.version;
         if version < self.next_version() {
@@ -307,12 +337,14 @@ impl Membership {
         hop: Hop,
         change: Bytes,
     ) {
+        // Adopting the view ends a delegate's duties.
+        let voters = self.delegate.voters();
         if version == self.next_version() && self.takes_change(&change) {
             self.learn(cx, change.clone());
         }
         let Some((view, id)) = self.view.as_ref().zip(self.presence.id) else { return };
         if matches!(hop, Hop::ToUp | Hop::ToAll) {
-            pass_on(cx, view, id, version, &change);
+            pass_on(cx, view, id, version, &change, &voters);
         }
         // If this peer is overloaded, its delegate may find that the answer is views late.
         if hop != Hop::Delegated || self.detector.timeout_slack() > self.tuning.timeout {

@@ -62,10 +62,16 @@ pub(crate) struct ProposerClient {
     lateness: Lateness,
     /// Picks the gatherer of a peer that has no id yet.
     draw: usize,
+    /// Gathers this start's request in place of the first ranks, until it fails to answer.
+    gatherer: Option<SocketAddr>,
     /// Who had the first rank among those not suspected, when that was last worked out.
     leader: Option<PeerId>,
     /// Whether that must be worked out again.
     is_stale: bool,
+    /// Whether it has told the other first ranks that it runs.
+    has_greeted: bool,
+    /// Whether any submission of this process has been acknowledged.
+    was_taken: bool,
     /// Set when that is this peer, and kept until an earlier rank has taken its requests.
     leads: bool,
     repeat_at: Time,
@@ -86,8 +92,11 @@ impl ProposerClient {
             unacknowledged: None,
             submissions: 0,
             lateness: Lateness::default(),
+            gatherer: None,
             leader: None,
             is_stale: false,
+            has_greeted: false,
+            was_taken: false,
             leads: false,
             repeat_at: Time::NEVER,
             repeats: 0,
@@ -155,8 +164,40 @@ impl ProposerClient {
         }
     }
 
+    /// A start's request goes the way that a call has come. Its links are open, and all on it are running.
+    pub fn on_delegated_call(&mut self, delegate: SocketAddr, pending: &mut PendingRequests) {
+        if self.gatherer.is_none() {
+            (self.gatherer, self.unacknowledged) = (Some(delegate), None);
+            pending.refresh_all();
+        }
+    }
+
+    /// The same for a delegate, which takes its proposer's word that the earlier ranks are silent.
+    pub fn on_call_to_pass(&mut self, book: AddressBook, proposer: SocketAddr) {
+        let ranks = book.view.succession().iter();
+        let addresses = ranks.filter_map(|&peer| book.addresses.of(book.view, peer));
+        if let Some(rank) = addresses.clone().position(|it| it == proposer) {
+            self.silent.extend(addresses.take(rank));
+            self.is_stale = true;
+        }
+    }
+
+    /// Tells the later of the first ranks of this start, if it is one of them. They may have passed it
+    /// over, and would each go on proposing with the requests that they have.
+    pub fn announce_start(&mut self, cx: &mut Cx, book: AddressBook, me: PeerId) {
+        if core::mem::replace(&mut self.has_greeted, true) {
+            return;
+        }
+        let ranks = book.view.succession();
+        let later = ranks[..ranks.len().isqrt()].iter().skip_while(|&&peer| peer != me).skip(1);
+        for address in later.filter_map(|&peer| book.addresses.of(book.view, peer)) {
+            MembershipMessage::Hello.send(cx, address);
+        }
+    }
+
     pub fn on_taken(&mut self, now: Time, id: u64, missing: Vec<PeerId>, is_majority_stuck: bool) {
         self.lateness.on_acknowledged(now, id);
+        self.was_taken = true;
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
         (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
         if self.unacknowledged.take_if(|it| it.sent.id == id).is_some() {
@@ -194,6 +235,8 @@ impl ProposerClient {
                 *self = ProposerClient {
                     submissions: self.submissions,
                     lateness: self.lateness,
+                    has_greeted: self.has_greeted,
+                    was_taken: self.was_taken,
                     ..ProposerClient::new(self.draw)
                 };
             }
@@ -202,6 +245,7 @@ impl ProposerClient {
         if let Some(unacknowledged) = self.unacknowledged.take_if(|it| it.deadline <= cx.now) {
             cx.mark("member-petition-unanswered");
             self.silent.extend(unacknowledged.greeted.into_iter().chain([unacknowledged.sent.to]));
+            self.gatherer.take_if(|it| *it == unacknowledged.sent.to);
             self.lateness.on_timeout(unacknowledged.sent);
             self.silences += u32::from(!unacknowledged.is_refused);
             pending.refresh_all();
@@ -274,13 +318,20 @@ impl ProposerClient {
         let start = if is_gathered { draw % gatherers } else { 0 };
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
 
+        // A gatherer of restarts asks all before it at once, since few of them may have started.
+        let gathers = !self.was_taken
+            && pending.has_restarts()
+            && earlier(gatherers).count() < gatherers
+            && ranks.len() > pending.scale.patient;
+        let width = if gathers { gatherers } else { self.width(ranks.len()) };
         let mut tried = turn
             .take_while(|&&peer| Some(peer) != me)
             .filter(|&&peer| self.may_lead(AddressBook { view, addresses }, pending, peer))
             .filter_map(|&peer| addresses.of(view, peer))
-            .take(self.width(ranks.len()));
-        let Some(to) = tried.next() else { return };
-        let greeted: Vec<_> = tried.collect();
+            .take(width);
+        let gatherer = self.gatherer.filter(|_| is_gathered);
+        let Some(to) = gatherer.or_else(|| tried.next()) else { return };
+        let greeted: Vec<_> = tried.filter(|_| gatherer.is_none()).collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
         self.submissions += 1;
         let (id, requests) = (self.submissions, pending.take_fresh(REQUESTS_PER_SUBMISSION));
@@ -355,6 +406,7 @@ mod tests {
             anchor: None,
             has_address: true,
             is_empty: false,
+            reach: None,
         }
     }
 

@@ -83,6 +83,13 @@ impl Delegate {
         }
     }
 
+    /// Those who have voted through this peer.
+    pub fn voters(&self) -> Votes {
+        let mut voters = Votes::default();
+        self.duties.iter().for_each(|duty| voters.merge(&duty.votes));
+        voters
+    }
+
     pub fn deadline(&self) -> Time {
         self.duties.iter().map(|duty| duty.due).min().unwrap_or(Time::NEVER)
     }
@@ -102,19 +109,27 @@ impl Delegate {
 }
 
 /// Passes a decision to `me`'s group. A delegate that is behind can't tell who is up, and tells
-/// all.
-pub(crate) fn pass_on(cx: &mut Cx, view: &View, me: PeerId, version: ViewVersion, change: &Bytes) {
+/// all. In a large fabric `voters` that are down get it too, or hundreds would each have to fetch it.
+pub(crate) fn pass_on(
+    cx: &mut Cx,
+    view: &View,
+    me: PeerId,
+    version: ViewVersion,
+    change: &Bytes,
+    voters: &Votes,
+) {
     // Copies come off a thin line for seconds, and each would go to the whole group on another.
     // Whoever lacks so old a view hears of a newer one, and asks.
     let is_thin = view.member(me).is_some_and(|it| it.uplink.speed().is_thin());
     if is_thin && view.is_outclassed(me) && version.0.saturating_add(1) < view.version().0 {
         return;
     }
+    let is_large = view.roster_len() > cx.probe.scale.patient;
     let decided = MembershipMessage::Decided { version, hop: Hop::Delegated };
     for &peer in group(view, me) {
         if let Some(member) = view.member(peer)
             && peer != me
-            && (view.version() < version || is_audience(view, peer))
+            && (view.version() < version || is_audience(view, peer) || is_large && voters.has(peer))
         {
             decided.send_with(cx, member.address, change);
         }

@@ -45,6 +45,8 @@ pub(crate) struct FanoutCx<'a> {
     pub proven: &'a PeerSet,
     /// Whether there is a conviction of a peer, or it has failed to answer.
     pub is_suspect: &'a dyn Fn(PeerId) -> bool,
+    /// Whether a peer asks to be admitted or to come up, which shows that it runs.
+    pub has_asked: &'a dyn Fn(PeerId) -> bool,
     /// The time over which the groups may first be called, one after another. Members that share
     /// a disk then don't all sync their votes at once, and the last need not vote at all.
     pub leisure: Duration,
@@ -59,7 +61,8 @@ impl<'a> FanoutCx<'a> {
         proven: &'a PeerSet,
         is_suspect: &'a dyn Fn(PeerId) -> bool,
     ) -> FanoutCx<'a> {
-        FanoutCx { tuning, addresses, timeout_slack, proven, is_suspect, leisure: Duration::ZERO }
+        let (has_asked, leisure) = (&|_| false, Duration::ZERO);
+        FanoutCx { tuning, addresses, timeout_slack, proven, is_suspect, has_asked, leisure }
     }
 }
 
@@ -91,6 +94,8 @@ pub(crate) struct Fanout {
     answers: usize,
     /// Twice what it took half of the groups to answer.
     pace: Option<Duration>,
+    /// When the last round went out.
+    pub sent_at: Time,
     pub retry_at: Time,
 }
 
@@ -98,9 +103,11 @@ impl Fanout {
     /// Sends `news` down the groups of `view`.
     pub fn start(cx: &mut Cx, view: Arc<View>, news: News, body: Bytes, on: &FanoutCx) -> Fanout {
         let is_direct = view.roster_len() <= on.tuning.direct_roster.min(cx.probe.scale.patient);
+        let is_large = view.roster_len() > cx.probe.scale.patient;
         let branch = |group: &[PeerId]| {
             let mut members = group.to_vec();
-            members.retain(|&peer| matches!(news, News::Call { .. }) || is_audience(&view, peer));
+            let listens = |peer| is_audience(&view, peer) || is_large && on.proven.contains(peer);
+            members.retain(|&peer| matches!(news, News::Call { .. }) || listens(peer));
             members.sort_by_cached_key(|&peer| {
                 (
                     (on.is_suspect)(peer),
@@ -135,6 +142,7 @@ impl Fanout {
             began: cx.now,
             answers: 0,
             pace: None,
+            sent_at: cx.now,
             retry_at: cx.now,
         };
         fanout.retry(cx, on, |_| false);
@@ -143,6 +151,7 @@ impl Fanout {
 
     /// Tries further delegates for each branch that has a member who is not `accounted` for.
     pub fn retry(&mut self, cx: &mut Cx, on: &FanoutCx, accounted: impl Fn(PeerId) -> bool) {
+        self.sent_at = cx.now;
         let count = self.branches.len();
         let turn = if self.is_unfolding() {
             let first = count - self.uncalled;
@@ -168,6 +177,17 @@ impl Fanout {
             {
                 (branch.tried, branch.spare) = (delegate, 0);
                 branch.answering = None;
+                self.send(cx, on.addresses, at);
+                continue;
+            }
+            // While much of the fabric has yet to start, a guess would mostly find nobody.
+            let len = branch.members.len();
+            let known = (branch.tried..branch.tried + len)
+                .find(|it| (on.has_asked)(branch.members[it % len]));
+            if let Some(known) =
+                known.filter(|_| !branch.has_answered && !on.proven.contains(branch.members[0]))
+            {
+                (branch.tried, branch.spare) = (known, 0);
                 self.send(cx, on.addresses, at);
                 continue;
             }

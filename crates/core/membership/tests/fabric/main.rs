@@ -14,6 +14,7 @@ mod moves;
 mod names;
 mod orders;
 mod pace;
+mod recovery;
 mod replaced;
 mod schedules;
 mod waits;
