@@ -62,6 +62,8 @@ pub(crate) struct Downloads {
     asks: BTreeMap<(Endpoint, Destination), Vec<Wanted>>,
     /// Sizes are not known in advance, so a first part counts as a moving average.
     pub usual_bytes: u64,
+    /// Whether the peer of a large fabric wants only a few bodies, each from another source.
+    pub are_few: bool,
     /// No source has owed a part since before this.
     owed_since: Time,
 }
@@ -81,6 +83,7 @@ impl Downloads {
             abandoned: BTreeMap::new(),
             asks,
             usual_bytes: 64 << 10,
+            are_few: false,
             owed_since: Time::NEVER,
         }
     }
@@ -171,7 +174,13 @@ impl Downloads {
                 if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
             self.flow.launch(now, (id, peer, offset), way, Stage::Bulk, likely + PER_BODY as u32);
             goes_on = charge(likely, way);
-            self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most, listed });
+            self.asks.entry((link, way)).or_default().push(Wanted {
+                name,
+                offset,
+                most,
+                listed,
+                is_lone: self.are_few,
+            });
             let (parts, since) = download.owed;
             (download.next, download.owed) =
                 (offset + most, (parts + 1, if parts > 0 { since } else { now }));
@@ -181,7 +190,7 @@ impl Downloads {
             }
         }
         while let Some(((to, way), parts)) = self.asks.pop_first() {
-            if self.flow.take_probe(now, way) {
+            if !self.are_few && self.flow.take_probe(now, way) {
                 cx.send(to, Lane::Data, &RepairMessage::Ping(now.0));
             }
             let is_pressing = self.class == Class::Foreground;

@@ -460,7 +460,7 @@ fn mangled_messages_never_panic() {
             },
             RepairMessage::Compared { round, comparisons: vec![comparison; count] },
             RepairMessage::Fetch {
-                parts: vec![Wanted { name, offset: 1, most: 7, listed: None }; 3],
+                parts: vec![Wanted { name, offset: 1, most: 7, listed: None, is_lone: false }; 3],
                 is_pressing: false,
             },
             RepairMessage::Body { name, offset: 1, total: 9, held_us: 5 },
