@@ -562,6 +562,20 @@ fn repair_stands_still_while_a_writer_brings_what_it_searches_for() {
     assert_eq!(held(&net), 200);
 }
 
+#[test]
+fn repair_goes_on_while_only_some_writes_repeat_what_it_searches_for() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    net.put(0, 0..200);
+    assert!(net.learn(2, 0));
+    for round in 0..20 {
+        let is_wanted = |&number: &u64| net.count(2, number..number + 1, Presence::Wanted) == 1;
+        let repeat = (0..200).filter(is_wanted).max_by_key(|&number| chunk(number).0);
+        net.put(2, (0..3).map(|it| 1000 + 3 * round + it).chain(repeat));
+        net.run(SECOND / 4);
+    }
+    assert_eq!(net.count(2, 0..200, Presence::Held), 200);
+}
+
 /// The floor of a busy processor is some 500 small bodies a second, and that of a full line under 100.
 #[test]
 fn a_busy_processor_slows_repair_only_to_its_own_floor() {
