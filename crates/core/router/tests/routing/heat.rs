@@ -22,13 +22,21 @@ struct Owner {
     slowed_by: u32,
     /// Whether each request has another of the same caller behind it.
     asks_twice: bool,
+    attempt: u8,
 }
 
 impl Owner {
     fn new() -> Owner {
         let mut peer = Caller::warm(30, 3, 1);
         peer.me = peer.view.owner(&role());
-        Owner { peer, heat: Heat::none(role().point()), calls: 0, slowed_by: 1, asks_twice: false }
+        Owner {
+            peer,
+            heat: Heat::none(role().point()),
+            calls: 0,
+            slowed_by: 1,
+            asks_twice: false,
+            attempt: 0,
+        }
     }
 
     /// So many `callers` ask at this `rate`, through gatherers once they know, while frames `wait`.
@@ -50,7 +58,7 @@ impl Owner {
             let from = Endpoint::Client(ClientId(self.calls % callers));
             self.peer.act(|router, cx| {
                 router.on_frame(cx.now, cx.now.before(wait));
-                router.on_request(cx, (from, OpId::request(1, 0)), &kind, true);
+                router.on_request(cx, (from, OpId::request(1, self.attempt)), &kind, true);
                 if self.asks_twice {
                     router.on_request(cx, (from, OpId::request(2, 0)), &kind, false);
                 }
@@ -70,6 +78,14 @@ impl Owner {
 fn a_sudden_crowd_gets_many_gatherers_at_once_and_then_as_many_as_it_needs() {
     let changes = Owner::new().run(30, 2500, 1000, 5 * BUSY);
     assert!(matches!(changes[..], [(..=20, 50..=64), (..=1700, 13)]), "{changes:?}");
+}
+
+#[test]
+fn retries_make_no_role_hot() {
+    let mut owner = Owner { attempt: 1, ..Owner::new() };
+    assert_eq!(owner.run(3, 2000, 1000, BUSY), []);
+    owner.attempt = 0;
+    assert_ne!(owner.run(3, 2000, 1000, BUSY), []);
 }
 
 #[test]

@@ -147,6 +147,14 @@ fn a_view_does_not_let_a_backlog_of_reads_go_to_the_cache_at_once() {
 }
 
 #[test]
+fn a_read_is_not_hedged_for_half_a_seconds_delay_after_a_blackout() {
+    let mut reader = Reader::in_a_blackout();
+    reader.run(4, Some(4));
+    let [sent, served, _] = reader.run(3, Some(50));
+    assert!(served > 0 && sent < served + 128, "{sent} sent, {served} served");
+}
+
+#[test]
 fn hosts_that_are_late_after_a_blackout_get_few_requests_and_none_is_refused_early() {
     let mut reader = Reader::in_a_blackout();
     reader.caller.delay_ms = 400;
