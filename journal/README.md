@@ -78,6 +78,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Rules that earned nothing](decisions/network/rules-that-earned-nothing.md)
 - [A slow host sheds sooner, and more](decisions/network/shedding-sooner.md)
 - [Shortages that pass](decisions/network/shortages-that-pass.md)
+- [Starting again after a silence](decisions/network/starting-again.md)
 - [Hosts that are short of CPU](decisions/network/starved-hosts.md)
 - [What a returning site waits for](decisions/network/what-a-return-waits-for.md)
 

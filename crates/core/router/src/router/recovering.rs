@@ -39,7 +39,8 @@ impl Router {
     /// Starts again if no peer answers, and moves what the window has passed over in a recovery to the backlog.
     /// It is no sign of an overload, and must not make what follows late.
     pub(super) fn recover(&mut self, cx: &mut Cx) {
-        if cx.now - self.unanswered_since > SILENCE {
+        // One peer that has paused is no outage, though it may be all that this caller asks.
+        if cx.now - self.unanswered_since > SILENCE && self.health.has_lost_a_site(cx.now) {
             self.unanswered_since = cx.now;
             self.start_again(cx);
         }
