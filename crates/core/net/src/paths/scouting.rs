@@ -93,7 +93,7 @@ impl Paths {
     pub(super) fn on_sign_of_life(&mut self, cx: &Cx, peer: PeerId) {
         let Some(view) = self.view.as_ref().filter(|_| self.remotes.is_large) else { return };
         let Some(member) = view.member(peer) else { return };
-        self.datagrams.on_sign_of_life(cx.now, member.site);
+        self.datagrams.on_sign_of_life(cx.now, member.site, !member.is_up());
         let Some(Ended { sites, spared }) = self.silence.heard(cx.now, peer, member.site) else {
             return;
         };

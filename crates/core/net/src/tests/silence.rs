@@ -87,6 +87,39 @@ fn a_site_that_answers_again_is_asked_by_datagrams_at_once() {
 }
 
 #[test]
+fn what_a_cut_has_swallowed_does_not_pass_for_loss() {
+    let mut mesh = Mesh::wide(SIZE);
+    mesh.give_keys();
+    let ask_first = |mesh: &mut Mesh| {
+        far().for_each(|from| mesh.send(from, endpoint(0), question(10), Bytes::new()));
+        mesh.run(500)
+    };
+    (0..8).for_each(|_| _ = ask_first(&mut mesh));
+    cut_off_far_site(&mut mesh);
+    (0..8).for_each(|_| _ = ask_first(&mut mesh));
+    mark_far_site_down(&mut mesh, Incarnation(2));
+    mesh.net.heal();
+    let arrived: usize = (0..8).map(|_| ask_first(&mut mesh).by_datagram).sum();
+    assert!(arrived > far().count() && !mesh.peers[0].is_lossy());
+}
+
+#[test]
+fn a_large_fabric_doubles_no_ping_or_echo_on_a_clean_way() {
+    let mut mesh = Mesh::wide(SIZE);
+    mesh.give_keys();
+    mesh.run(15_000);
+    let mut by_datagram = 0;
+    // No question is answered, so each is followed by a ping.
+    for _ in 0..8 {
+        mesh.send(0, endpoint(1), question(10), Bytes::new());
+        let traffic = mesh.run(1000);
+        assert!(traffic.doubled.is_empty());
+        by_datagram += traffic.by_datagram;
+    }
+    assert!(by_datagram >= 5);
+}
+
+#[test]
 fn a_peer_that_runs_among_dead_ones_is_still_reached() {
     let mut mesh = Mesh::wide(SIZE);
     mesh.give_keys();
