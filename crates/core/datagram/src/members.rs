@@ -50,6 +50,8 @@ pub struct Members {
     known: Table<PeerId, Admissions>,
     /// The newest view that has had the time to spread, and when later ones will have.
     spread: ViewVersion,
+    /// The members that have shown the keys of a later admission than that.
+    early: Table<PeerId, ViewVersion>,
     spreading: VecDeque<(Time, ViewVersion)>,
 }
 
@@ -71,7 +73,14 @@ impl Members {
     fn catch_up(&mut self, now: Time) {
         while let Some((_, version)) = self.spreading.pop_front_if(|(at, _)| *at <= now) {
             self.spread = version;
+            self.early.retain(|_, admitted| *admitted > version);
         }
+    }
+
+    /// A datagram from `peer` has been opened, so that has the keys.
+    pub fn on_opened(&mut self, view: &View, peer: PeerId) {
+        let admitted = view.member(peer).map(|it| it.admitted).filter(|&it| it > self.spread);
+        self.early.extend(admitted.map(|it| (peer, it)));
     }
 
     /// Whether this process can have keys at all.
@@ -121,7 +130,9 @@ impl Members {
     /// own admission.
     pub fn is_mutual(&mut self, now: Time, view: &View, peer: PeerId) -> bool {
         self.catch_up(now);
-        let is_known = view.member(peer).is_some_and(|it| it.admitted <= self.spread);
+        let is_known = view.member(peer).is_some_and(|it| {
+            it.admitted <= self.spread || self.early.get(&peer) == Some(&it.admitted)
+        });
         let may_visit = || self.rebuffed_until.get(&peer).is_none_or(|&until| now >= until);
         (self.me.is_some() || self.bearer.is_some() && may_visit()) && is_known
     }

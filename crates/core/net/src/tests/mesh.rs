@@ -137,8 +137,13 @@ impl Mesh {
 
     /// Admits every peer again, with a key for datagrams.
     pub fn give_keys(&mut self) {
-        let (mut edits, incarnation) = (Vec::new(), Incarnation(2));
-        for peer in 0..self.peers.len() - 1 {
+        self.admit(0..self.peers.len() - 1, Incarnation(2));
+    }
+
+    /// The same for some, as this incarnation.
+    pub fn admit(&mut self, peers: impl IntoIterator<Item = usize>, incarnation: Incarnation) {
+        let mut edits = Vec::new();
+        for peer in peers {
             let (name, site) =
                 (SmolStr::from(format!("p{peer}")), format!("s{}", peer % self.sites));
             let (address, keyring) = (address(peer), PlainKeyring::new(peer));
@@ -152,7 +157,7 @@ impl Mesh {
             edits.push(Edit::Admit {
                 applicant: applicant.into(),
                 incarnation,
-                predecessor: Some(Incarnation(1)),
+                predecessor: Some(Incarnation(incarnation.0 - 1)),
                 trust_level: self.view.member(PeerId(peer as u32)).unwrap().trust_level,
                 rules: selvedge_view::RULES,
             });

@@ -3,7 +3,7 @@
 use super::datagrams::question;
 use super::mesh::{CLIENT, Mesh, endpoint};
 use alloc::boxed::Box;
-use selvedge_types::Bytes;
+use selvedge_types::{Bytes, Incarnation};
 
 /// Two peers of different sites.
 const FROM: usize = 0;
@@ -28,6 +28,17 @@ fn ask(mesh: &mut Mesh, millis: u64) -> usize {
 #[test]
 fn a_first_question_to_a_site_waits_for_no_echo() {
     assert_eq!(ask(&mut returned(400), 25), 1);
+}
+
+#[test]
+fn a_member_that_has_shown_its_new_keys_is_answered_by_datagram_at_once() {
+    let mut mesh = returned(400);
+    ask(&mut mesh, 100);
+    mesh.admit([FROM], Incarnation(3));
+    mesh.run(1);
+    assert_eq!(ask(&mut mesh, 25), 1);
+    mesh.send(TO, endpoint(FROM), question(10), Bytes::new());
+    assert_eq!(mesh.run(25).by_datagram, 1);
 }
 
 #[test]
