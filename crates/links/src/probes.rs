@@ -10,7 +10,7 @@ use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Every byte of a probe link. No TLS record begins with it.
 pub(crate) const PROBE: u8 = b'?';
@@ -20,6 +20,7 @@ const MOST_ACCEPTED: usize = 32;
 // TCP's states, as Linux numbers them.
 const ESTABLISHED: u8 = 1;
 const SYN_SENT: u8 = 2;
+const CLOSED: u8 = 7;
 
 struct Link {
     socket: TcpStream,
@@ -82,6 +83,30 @@ impl Link {
     }
 }
 
+/// A bare dial, which shows whether a small packet gets an answer at this moment.
+pub(crate) struct Trial(Link);
+
+impl Trial {
+    /// TCP sends a dial's first packet again after a second.
+    pub const LASTS: Duration = Duration::from_millis(950);
+
+    pub fn begin(to: SocketAddr) -> io::Result<Trial> {
+        let link = Link::dial(to)?;
+        socket2::SockRef::from(&link.socket).set_tcp_user_timeout(Some(Trial::LASTS))?;
+        Ok(Trial(link))
+    }
+
+    /// Whether its first packet was accepted, once that is known.
+    pub fn has_passed(&self) -> Option<bool> {
+        let info = tcp_info(&self.0.socket).ok();
+        match info.map(|info| (info.tcpi_state, info.tcpi_total_retrans)) {
+            Some((SYN_SENT, 0)) => None,
+            Some((state, 0)) => Some(state != CLOSED),
+            _ => Some(false),
+        }
+    }
+}
+
 /// The probe links that others have dialled.
 #[derive(Default)]
 pub(crate) struct Probed(VecDeque<TcpStream>);
@@ -114,7 +139,6 @@ impl Probed {
 mod tests {
     use super::*;
     use std::net::TcpListener;
-    use std::time::Duration;
 
     fn until(links: &mut ProbeLinks, to: SocketAddr, is_wanted: fn(Ack) -> bool) {
         let mut reports = (0..2000).map(|_| {

@@ -2,6 +2,7 @@
 
 use super::link::{Link, Phase, Socket};
 use super::{Arrival, Failed, Links};
+use crate::probes::Trial;
 use crate::stream::{self, Stream};
 use crate::wake::Key;
 use crate::wire::{Outbox, Signal};
@@ -107,7 +108,10 @@ impl Links {
         match std::mem::replace(&mut link.socket, Socket::Lent) {
             Socket::Resting(dial) => {
                 link.socket = Socket::Dialling(dial);
-                self.set_deadline(key, Some(self.now + CONNECT));
+                // Its segments are small, so it must not be the one that finds a cut healed.
+                let is_on_trial = link.endpoint.is_some_and(|to| self.quirks.is_on_trial(to));
+                let patience = if is_on_trial { Trial::LASTS } else { CONNECT };
+                self.set_deadline(key, Some(self.now + patience));
                 self.ready.push(key);
             }
             _ => self.break_off(key, LinkEvent::Broken),

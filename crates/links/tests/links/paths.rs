@@ -8,7 +8,7 @@ use socket2::{SockFilter, SockRef, Socket};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// A filter that passes only packets of up to so many bytes.
 fn up_to(bytes: u32) -> [SockFilter; 4] {
@@ -19,8 +19,15 @@ fn up_to(bytes: u32) -> [SockFilter; 4] {
 
 /// Two peers with an open link, and the proxy's newest socket towards the first.
 async fn linked(largest_packet: u32) -> (End, End, Arc<Mutex<Option<Socket>>>) {
+    linked_through(listen(any_port()).unwrap(), largest_packet).await
+}
+
+async fn linked_through(
+    front: TcpListener,
+    largest_packet: u32,
+) -> (End, End, Arc<Mutex<Option<Socket>>>) {
     let (authority, newest) = (Authority::generate().unwrap(), Arc::new(Mutex::new(None)));
-    let (front, back) = (listen(any_port()).unwrap(), listen(any_port()).unwrap());
+    let back = listen(any_port()).unwrap();
     let (address, hidden) = (front.local_addr().unwrap(), back.local_addr().unwrap());
     let shared = newest.clone();
     tokio::spawn(async move {
@@ -117,6 +124,30 @@ async fn a_peer_that_was_down_gets_large_packets_when_it_returns() {
         until(&mut a, &mut b, |_, b| b.numbers() == [0, 2]).await;
         let bytes = newest.lock().unwrap().take().unwrap().tcp_mss().unwrap();
         assert!(bytes > 1400, "segments of {bytes} bytes, after {large}");
+    }
+}
+
+/// No view marks the peer down, as in a minority or at a client.
+#[tokio::test]
+async fn a_link_that_a_cut_has_stalled_comes_back_with_large_packets() {
+    for is_dialled_in_the_cut in [false, true] {
+        let front = listen(any_port()).unwrap();
+        let port = SockRef::from(&front).try_clone().unwrap();
+        let (mut a, mut b, newest) = linked_through(front, u32::MAX).await;
+        let socket = newest.lock().unwrap().take().unwrap();
+        socket.attach_filter(&up_to(0)).unwrap();
+        port.attach_filter(&up_to(0)).unwrap();
+        a.send(b.address, 1, 50_000);
+        until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
+        if is_dialled_in_the_cut {
+            a.send(b.address, 1, 0);
+        }
+        idle(&mut a, &mut b, Duration::from_millis(1500)).await;
+        port.detach_filter().unwrap();
+        a.send(b.address, 2, 50_000);
+        until(&mut a, &mut b, |_, b| b.numbers().contains(&2)).await;
+        let bytes = newest.lock().unwrap().take().unwrap().tcp_mss().unwrap();
+        assert!(bytes > 1400, "segments of {bytes} bytes");
     }
 }
 
