@@ -11,7 +11,7 @@ A caller sends only as answers come, the newest first.
 - **One budget, earned by answers.** Repeats, requests to silent sites and all requests of an operation over a second old draw on it. It held 256 and gained 200 a second, for each of a host's five callers, where the whole host makes 150 requests. Now it holds 64 and gains 20. A prompt success earns half a request, and a late one loses half of what it took.
 - **Nothing polls.** An operation that may not ask waits in one ordered set, for the budget or for a word from its peer. Only the newest of a peer's waiters has a timer for the next trial.
 - **A cold window after silence.** What it has no room for within a second joins the backlog, so the lobby never looks like an overload.
-- **Pings have a budget** of two a second in a large fabric.
+- **Pings have a budget** of ten a second in a large fabric.
 
 It replaces the backlog's turns, `LOOK_AGAIN_PER_OPERATION`, the quarter-second reminder of operations that want a view, and the slower pings of a starting gateway. A returning gateway now starts by the same function. `Lobby::forgive` stays, since a site's loss makes no silence for the other sites' callers.
 
@@ -60,6 +60,7 @@ No polling does not help by itself, since the polling had held the backlog back.
 - **One share for all requests.** A holder that kept refusing used it up, and reads lost their places in a moving queue. Two existing tests showed it. Repeats and trials now leave half.
 - **Newest first for every pass** swapped a program's first two calls. Up to 64 operations keep their order.
 - **Ending refusals whenever peers come back** was replaced by the recovery, which covers the callers that needed it.
+- **Two pings a second** left callers that ask few roles with unmeasured sites. Beside a hot crowd the other roles' p99 was 186 ms on two seeds, and 153 and 159 ms with ten. Once a ping was one datagram, ten cost the cold start and the slow hosts nothing.
 - A ping's prompt answer earning the next: the cold start's worst p99 was 1.3 s, not 0.9.
 - Counting every new client as recovering left the slow hosts 129 failures, not 448. But a new client's flood would then be refused 15 s late, so it was not kept.
 - Charging two or four times as much while hosts are late, earning nothing from peers that no view lists, and keeping gateways shut for 10 s all changed little. Returning nothing for a late success failed 101,000, not 89,000.
@@ -69,6 +70,7 @@ No polling does not help by itself, since the polling had held the backlog back.
 - A backlog is served late, in up to 10 s, and its oldest fail in place of new requests.
 - A caller of a large fabric that has heard nothing for 1.5 s, while a site is silent, refuses a flood 15 s later.
 - In a recovery, a read whose holder has died waits 0.75 s longer.
+- On 280 machines, refusals began just as the 15 s ended, while the last peers were being listed. So their views now prolong it, to 45 s at most.
 - With few pings, a caller learns more slowly that a silent peer is back, and reads from a farther holder meanwhile.
 
 ## One deadline

@@ -112,7 +112,7 @@ fn a_caller_that_hears_nothing_sends_little_and_does_not_poll() {
 }
 
 #[test]
-fn a_caller_of_a_large_fabric_pings_twice_a_second_however_many_sites_are_new_or_silent() {
+fn a_caller_of_a_large_fabric_pings_ten_times_a_second_however_many_sites_are_new_or_silent() {
     let mut caller = Caller::new(150, 30, 512);
     let mut pings = 0;
     for number in 0..800u32 {
@@ -120,7 +120,7 @@ fn a_caller_of_a_large_fabric_pings_twice_a_second_however_many_sites_are_new_or
         caller.wait(5);
         pings += caller.all_sent().iter().filter(|it| it.request.kind == RequestKind::Ping).count();
     }
-    assert!((4..=10).contains(&pings), "{pings} pings");
+    assert!((20..=42).contains(&pings), "{pings} pings");
 }
 
 #[test]
