@@ -157,7 +157,13 @@ impl AntiEntropy {
         let is_due = |slot| rounds.borrow().get(&slot).is_some_and(|it| it.retries % 2 == 0);
         let haste = |slot| match store.wholly_trusted_slot(slot) {
             Some(_) if is_large => Haste::Quiet,
-            None if is_quickly_trusted(store, slot) && is_due(slot) => Haste::Urgent,
+            None if is_quickly_trusted(store, slot) => {
+                if is_due(slot) {
+                    Haste::Urgent
+                } else {
+                    Haste::Brief
+                }
+            }
             _ => Haste::Ordinary,
         };
         while let Some((fellow, number, batch)) = self.flow.next(now, haste, &mut question) {
@@ -174,7 +180,7 @@ impl AntiEntropy {
     /// `fellow` asks something itself. If it has only now taken up its slots, it has dropped the
     /// questions that waited too long for that.
     pub(super) fn on_asked(&mut self, cx: &mut Cx, store: &LocalStore, fellow: PeerId) {
-        let lost = self.flow.give_up_urgent(cx.now, fellow, store.tuning.timeout);
+        let lost = self.flow.give_up_brief(cx.now, fellow, store.tuning.timeout);
         self.ask_again(cx, fellow, lost, BatchNumber::MAX);
         self.flow.probe(cx.now, fellow, Backoff::new(store.tuning.timeout, 0));
     }
@@ -340,7 +346,7 @@ impl AntiEntropy {
                 true => LATE_PROBES,
                 false => Backoff::new(store.tuning.resend, 3),
             };
-            self.flow.give_up_urgent(cx.now, *peer, retry_wait(store, 0));
+            self.flow.give_up_brief(cx.now, *peer, retry_wait(store, 0));
             self.flow.probe(cx.now, *peer, probes);
             match progress {
                 Progress::Taking { .. } if pulls.has_long_queue() => {}

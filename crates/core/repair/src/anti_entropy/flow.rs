@@ -31,6 +31,8 @@ pub enum Haste {
     Quiet,
     /// Before any request that waits.
     Urgent,
+    /// In their turn, but it is as cheap to repeat as an urgent one.
+    Brief,
 }
 
 impl Haste {
@@ -38,8 +40,13 @@ impl Haste {
         match number % 4 {
             1 => Haste::Quiet,
             2 => Haste::Urgent,
+            3 => Haste::Brief,
             _ => Haste::Ordinary,
         }
+    }
+
+    fn is_brief(self) -> bool {
+        matches!(self, Haste::Urgent | Haste::Brief)
     }
 }
 
@@ -105,14 +112,13 @@ impl Flow {
         self.lines.get(&fellow).is_some_and(|line| line.probes > 0)
     }
 
-    /// Gives up the fellow's batches if they are urgent, and it has been silent for `wait`. No queue
-    /// explains that, and asking again costs no more than a probe.
-    pub fn give_up_urgent(&mut self, now: Time, fellow: PeerId, wait: Duration) -> Vec<SlotId> {
-        let is_urgent = |batch: &Batch| Haste::of(batch.number) == Haste::Urgent;
+    /// Gives up the fellow's batches if they are brief, and it has been silent for `wait`. Asking again
+    /// costs no more than a probe.
+    pub fn give_up_brief(&mut self, now: Time, fellow: PeerId, wait: Duration) -> Vec<SlotId> {
         let mut lost = Vec::new();
         if let Some(line) = self.lines.get_mut(&fellow)
             && now - line.active_at >= wait
-            && line.unanswered.iter().all(is_urgent)
+            && line.unanswered.iter().all(|batch| Haste::of(batch.number).is_brief())
         {
             for batch in line.unanswered.drain(..) {
                 line.window.release(batch.flight);
@@ -185,17 +191,23 @@ impl Flow {
 
 impl FellowQueue {
     fn haste(&self, of_slot: impl Fn(SlotId) -> Haste) -> Haste {
-        let wanted = match self.waiting.iter() {
-            _ if self.is_troubled || self.waiting.len() > FEW_QUESTIONS => Haste::Ordinary,
-            all if all.clone().any(|&(_, slot)| of_slot(slot) == Haste::Urgent) => Haste::Urgent,
-            mut all => match all.all(|&(is_calm, slot)| is_calm && of_slot(slot) == Haste::Quiet) {
-                true => Haste::Quiet,
-                false => Haste::Ordinary,
-            },
-        };
         // One that passed another would make that seem lost.
-        let keeps_order = self.unanswered.iter().all(|batch| Haste::of(batch.number) == wanted);
-        if keeps_order { wanted } else { Haste::Ordinary }
+        let follows = |haste| self.unanswered.iter().all(|it| Haste::of(it.number) == haste);
+        let wishes = || self.waiting.iter().map(|&(is_calm, slot)| (is_calm, of_slot(slot)));
+        if self.waiting.len() > FEW_QUESTIONS {
+            Haste::Ordinary
+        } else if wishes().any(|it| it.1 == Haste::Urgent) && follows(Haste::Urgent) {
+            Haste::Urgent
+        } else if wishes().any(|it| it.1.is_brief()) {
+            Haste::Brief
+        } else if wishes().all(|it| it == (true, Haste::Quiet))
+            && !self.is_troubled
+            && follows(Haste::Quiet)
+        {
+            Haste::Quiet
+        } else {
+            Haste::Ordinary
+        }
     }
 
     fn next<Q>(
@@ -271,11 +283,11 @@ mod tests {
         };
         let mut flow = Flow::default();
         assert_eq!(send(&mut flow, 1), Haste::Urgent);
-        assert_eq!(flow.give_up_urgent(Time(1), FELLOW, TIMEOUT), []);
-        assert_eq!(flow.give_up_urgent(Time(0) + TIMEOUT, FELLOW, TIMEOUT), [SlotId(0)]);
+        assert_eq!(flow.give_up_brief(Time(1), FELLOW, TIMEOUT), []);
+        assert_eq!(flow.give_up_brief(Time(0) + TIMEOUT, FELLOW, TIMEOUT), [SlotId(0)]);
 
-        assert_eq!([send(&mut flow, 13), send(&mut flow, 1)], [Haste::Ordinary; 2]);
-        assert_eq!(flow.give_up_urgent(Time(0) + TIMEOUT, FELLOW, TIMEOUT), []);
+        assert_eq!([send(&mut flow, 13), send(&mut flow, 1)], [Haste::Ordinary, Haste::Brief]);
+        assert_eq!(flow.give_up_brief(Time(0) + TIMEOUT, FELLOW, TIMEOUT), []);
     }
 
     fn is_quiet(number: BatchNumber) -> bool {
