@@ -29,7 +29,7 @@ const MATES_PER_TURN: usize = 7;
 const RECOVERY_SLOWDOWN: u32 = 10;
 /// The same for a late peer's rests.
 const LATE_RECOVERY_SLOWDOWN: u32 = 4;
-/// A peer that has come back takes its turns so many times closer together, however late anybody is.
+/// A peer that has come back takes its turns so many times closer together.
 /// That is one small exchange with each fellow, and the peer is not ready before the last.
 const RETURN_SPEEDUP: u32 = 2;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
@@ -238,6 +238,7 @@ impl AntiEntropy {
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
         let has_returned = store.slots.is_behind_in_any();
+        let rests = !has_returned || self.returning.is_some_and(|it| it.gives_way(cx.now, remotes));
         let interval = interval(store) * if has_returned { 1 } else { slowdown };
         let me = store.me().unwrap_or(PeerId(0));
         let site_of = |peer| store.view.member(peer).map(|member| member.site);
@@ -249,7 +250,7 @@ impl AntiEntropy {
                 self.ask_all(cx, store, fellow, interval);
                 let rest = remotes.rest(cx.now, &store.view, fellow);
                 let rest = rest * if is_recovering { LATE_RECOVERY_SLOWDOWN } else { 1 };
-                if rest > interval && !has_returned {
+                if rests && rest > interval {
                     cx.mark("level-spares-overloaded");
                     self.queue.rest(cx.now, rest - interval);
                     break;

@@ -14,6 +14,7 @@ mod initial_rounds;
 mod logs;
 mod queue;
 mod report;
+mod returning;
 mod sparing;
 mod survivor;
 mod written;
@@ -31,6 +32,7 @@ use logs::Unread;
 use queue::QuestionQueue;
 pub use report::{AntiEntropyMessage, disclaim};
 use report::{Question, Report};
+use returning::Returning;
 use selvedge_holder::local_store::{LocalStore, Pinned, Pos, Slot};
 use selvedge_holder::replication::Pulls;
 use selvedge_holder::upcalls::Upcalls;
@@ -105,6 +107,7 @@ pub struct AntiEntropy {
     /// Fellows' questions that wait for deleted roles to be read.
     put_off: BTreeMap<(SlotId, PeerId), Question>,
     initial_rounds: Option<InitialRounds>,
+    returning: Option<Returning>,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
@@ -144,6 +147,7 @@ impl AntiEntropy {
             unread: Unread::default(),
             unanswered: Unanswered::default(),
             initial_rounds: None,
+            returning: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
             written: Written::default(),
@@ -168,6 +172,7 @@ impl AntiEntropy {
         skipped: bool,
     ) {
         self.flow.on_view(&store.view);
+        self.returning = Returning::on_view(self.returning, cx.now, store);
         self.put_off.retain(|_, question| question.is_current(store));
         self.survivors.on_view(cx, store, entered, skipped, |member_request| {
             upcalls.member_requests.push(member_request)
