@@ -29,7 +29,8 @@ impl Lead {
         let votes = self.votes_of_restarts(pcx).filter(|_| pending.has_most_restarts(view));
         let Some(votes) = votes else { return Vec::new() };
         let down = |(peer, member): (_, &Member)| {
-            let is_absent = member.is_up() && !votes.has(peer) && !pending.is_asked_by(view, peer);
+            let is_absent =
+                member.is_up() && !votes.has(peer) && pending.applicant(&member.name).is_none();
             let incarnation = member.incarnation.filter(|_| is_absent)?;
             Some(Edit::Down { peer, incarnation, cause: Cause::Silent })
         };

@@ -92,12 +92,7 @@ impl Membership {
     ) {
         match message {
             Message::Waiting(founder) => self.on_waiting(cx.now, founder),
-            Message::Hello => {
-                if sender.view.0 > 0 && self.waits_among_many() {
-                    self.proposer_client.on_answer(from);
-                }
-                self.welcome(cx, from)
-            }
+            Message::Hello => self.welcome(cx, from),
             Message::Welcome { fabric, source, .. } => {
                 self.on_welcome(cx, from, sender, fabric, source)
             }
@@ -254,16 +249,11 @@ impl Membership {
         Message::Taken { id, missing }.send_with(cx, from, &body);
     }
 
-    /// Whether this is a restart in a large fabric that has yet to be admitted, as all are after a blackout.
-    pub(super) fn waits_among_many(&self) -> bool {
-        self.presence.has_restarted
-            && !self.presence.was_admitted
-            && self.view.as_ref().is_some_and(|view| self.pending.is_patient(view))
-    }
-
-    /// Shows such a restart the way to the proposer.
+    /// Shows a restart in a large fabric the way to the proposer, which after a blackout nobody knows.
     fn follow_call(&mut self, from: SocketAddr, hop: Hop) {
-        let Some(view) = self.view.as_ref().filter(|_| self.waits_among_many()) else {
+        let waits = self.presence.has_restarted && !self.presence.was_admitted;
+        let Some(view) = self.view.as_ref().filter(|it| waits && self.pending.is_patient(it))
+        else {
             return;
         };
         match hop {

@@ -116,10 +116,6 @@ impl Membership {
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
                 due = due.min(self.addresses.tick(cx, &view, id, address, seeds));
-                if self.waits_among_many() {
-                    let book = AddressBook { view: &view, addresses: &self.addresses };
-                    self.proposer_client.announce_start(cx, book, id);
-                }
             }
             self.proposer_client.run(
                 cx,

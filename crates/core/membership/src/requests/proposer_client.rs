@@ -68,10 +68,6 @@ pub(crate) struct ProposerClient {
     leader: Option<PeerId>,
     /// Whether that must be worked out again.
     is_stale: bool,
-    /// Whether it has told the other first ranks that it runs.
-    has_greeted: bool,
-    /// Whether any submission of this process has been acknowledged.
-    was_taken: bool,
     /// Set when that is this peer, and kept until an earlier rank has taken its requests.
     leads: bool,
     repeat_at: Time,
@@ -95,8 +91,6 @@ impl ProposerClient {
             gatherer: None,
             leader: None,
             is_stale: false,
-            has_greeted: false,
-            was_taken: false,
             leads: false,
             repeat_at: Time::NEVER,
             repeats: 0,
@@ -182,22 +176,8 @@ impl ProposerClient {
         }
     }
 
-    /// Tells the later of the first ranks of this start, if it is one of them. They may have passed it
-    /// over, and would each go on proposing with the requests that they have.
-    pub fn announce_start(&mut self, cx: &mut Cx, book: AddressBook, me: PeerId) {
-        if core::mem::replace(&mut self.has_greeted, true) {
-            return;
-        }
-        let ranks = book.view.succession();
-        let later = ranks[..ranks.len().isqrt()].iter().skip_while(|&&peer| peer != me).skip(1);
-        for address in later.filter_map(|&peer| book.addresses.of(book.view, peer)) {
-            MembershipMessage::Hello.send(cx, address);
-        }
-    }
-
     pub fn on_taken(&mut self, now: Time, id: u64, missing: Vec<PeerId>, is_majority_stuck: bool) {
         self.lateness.on_acknowledged(now, id);
-        self.was_taken = true;
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
         (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
         if self.unacknowledged.take_if(|it| it.sent.id == id).is_some() {
@@ -235,8 +215,6 @@ impl ProposerClient {
                 *self = ProposerClient {
                     submissions: self.submissions,
                     lateness: self.lateness,
-                    has_greeted: self.has_greeted,
-                    was_taken: self.was_taken,
                     ..ProposerClient::new(self.draw)
                 };
             }
@@ -318,17 +296,11 @@ impl ProposerClient {
         let start = if is_gathered { draw % gatherers } else { 0 };
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
 
-        // A gatherer of restarts asks all before it at once, since few of them may have started.
-        let gathers = !self.was_taken
-            && pending.has_restarts()
-            && earlier(gatherers).count() < gatherers
-            && ranks.len() > pending.scale.patient;
-        let width = if gathers { gatherers } else { self.width(ranks.len()) };
         let mut tried = turn
             .take_while(|&&peer| Some(peer) != me)
             .filter(|&&peer| self.may_lead(AddressBook { view, addresses }, pending, peer))
             .filter_map(|&peer| addresses.of(view, peer))
-            .take(width);
+            .take(self.width(ranks.len()));
         let gatherer = self.gatherer.filter(|_| is_gathered);
         let Some(to) = gatherer.or_else(|| tried.next()) else { return };
         let greeted: Vec<_> = tried.filter(|_| gatherer.is_none()).collect();

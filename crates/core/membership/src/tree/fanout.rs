@@ -45,8 +45,6 @@ pub(crate) struct FanoutCx<'a> {
     pub proven: &'a PeerSet,
     /// Whether there is a conviction of a peer, or it has failed to answer.
     pub is_suspect: &'a dyn Fn(PeerId) -> bool,
-    /// Whether a peer asks to be admitted or to come up, which shows that it runs.
-    pub has_asked: &'a dyn Fn(PeerId) -> bool,
     /// The time over which the groups may first be called, one after another. Members that share
     /// a disk then don't all sync their votes at once, and the last need not vote at all.
     pub leisure: Duration,
@@ -61,8 +59,7 @@ impl<'a> FanoutCx<'a> {
         proven: &'a PeerSet,
         is_suspect: &'a dyn Fn(PeerId) -> bool,
     ) -> FanoutCx<'a> {
-        let (has_asked, leisure) = (&|_| false, Duration::ZERO);
-        FanoutCx { tuning, addresses, timeout_slack, proven, is_suspect, has_asked, leisure }
+        FanoutCx { tuning, addresses, timeout_slack, proven, is_suspect, leisure: Duration::ZERO }
     }
 }
 
@@ -177,17 +174,6 @@ impl Fanout {
             {
                 (branch.tried, branch.spare) = (delegate, 0);
                 branch.answering = None;
-                self.send(cx, on.addresses, at);
-                continue;
-            }
-            // While much of the fabric has yet to start, a guess would mostly find nobody.
-            let len = branch.members.len();
-            let known = (branch.tried..branch.tried + len)
-                .find(|it| (on.has_asked)(branch.members[it % len]));
-            if let Some(known) =
-                known.filter(|_| !branch.has_answered && !on.proven.contains(branch.members[0]))
-            {
-                (branch.tried, branch.spare) = (known, 0);
                 self.send(cx, on.addresses, at);
                 continue;
             }
