@@ -4,16 +4,15 @@
 //! and owners, and the detector would need a proof from among them, and further views, to mark them down.
 
 use super::{Lead, ProposerCx};
-use crate::paxos::Votes;
 use alloc::vec::Vec;
 use selvedge_types::Time;
 use selvedge_view::{Cause, Edit, Member};
 
 impl Lead {
-    /// The votes, if they are a majority of a large roster with no listed process among it.
-    fn votes_of_restarts(&self, pcx: &ProposerCx) -> Option<&Votes> {
+    /// Whether a majority of a large roster has voted, with no listed process among it.
+    fn finds_no_survivor(&self, pcx: &ProposerCx) -> bool {
         // An order has its own word on who is absent.
-        self.votes().filter(|votes| {
+        self.votes().is_some_and(|votes| {
             votes.count() * 2 > pcx.view.roster_len()
                 && votes.trusted_and_blank().0 == 0
                 && pcx.has_restarted
@@ -22,15 +21,15 @@ impl Lead {
         })
     }
 
-    /// Marks down those who have neither voted nor asked. The view must list a majority, or the next
-    /// would be another cold start, and forget which processes this one has ended.
+    /// Marks down those who have yet to ask. One that has only voted would outrank all whom the view admits.
+    /// The view must list a majority, or the next would be another cold start, and forget whom this one ended.
     pub(super) fn absent(&self, pcx: &ProposerCx) -> Vec<Edit> {
         let ProposerCx { view, pending, .. } = pcx;
-        let votes = self.votes_of_restarts(pcx).filter(|_| pending.has_most_restarts(view));
-        let Some(votes) = votes else { return Vec::new() };
+        if !self.finds_no_survivor(pcx) || !pending.has_most_restarts(view) {
+            return Vec::new();
+        }
         let down = |(peer, member): (_, &Member)| {
-            let is_absent =
-                member.is_up() && !votes.has(peer) && pending.applicant(&member.name).is_none();
+            let is_absent = member.is_up() && pending.applicant(&member.name).is_none();
             let incarnation = member.incarnation.filter(|_| is_absent)?;
             Some(Edit::Down { peer, incarnation, cause: Cause::Silent })
         };
@@ -44,7 +43,7 @@ impl Lead {
         let patience = tuning.timeout + pcx.timeout_slack;
         let are_coming = !pending.has_most_restarts(view)
             && pending.arrivals.is_some_and(|it| now - it.last < patience);
-        self.votes_of_restarts(pcx).is_some()
+        self.finds_no_survivor(pcx)
             && (are_coming || now - self.called_at < patience && !self.absent(pcx).is_empty())
     }
 

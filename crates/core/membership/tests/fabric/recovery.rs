@@ -96,3 +96,25 @@ fn a_blackout_marks_no_site_down_that_has_kept_its_power() {
         assert!((7..200).step_by(10).all(|peer| since(&world, peer) == before));
     }
 }
+
+#[test]
+fn voters_whose_requests_are_late_do_not_take_the_first_ranks_after_a_blackout() {
+    let mut world = World::running(1, 200, 10);
+    let (before, first) = (world.newest(), world.proposer(0));
+    (0..200).for_each(|host| world.cut_power(host));
+    for host in 0..200 {
+        let is_late = host % 7 == 3 && host != first;
+        world.start(host);
+        while is_late && world.hosts[host].machine.as_ref().unwrap().view().is_none() {
+            world.run(ms(1));
+        }
+        if is_late {
+            world.with(host, |it, cx| it.has_data_to(cx, (None, None), false));
+        }
+    }
+    world.until(ms(5000), |world| world.newest() > before);
+    let view = world.view(first);
+    assert!(view.members().any(|(_, it)| it.admitted < view.version()), "none is late");
+    assert!(view.members().all(|(_, it)| it.is_up() == (it.admitted == view.version())));
+    world.converge(ms(3000));
+}
