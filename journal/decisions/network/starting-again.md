@@ -58,6 +58,7 @@ No polling does not help by itself, since the polling had held the backlog back.
 - **Any silent peer counted as lost.** With few pings, a third of all peers stayed so after a heal, and new requests for them queued among the trials.
 - **Spending the whole budget at each silence** left none for trials, since they may use only half and the silence was renewed sooner than that half came back.
 - **One share for all requests.** A holder that kept refusing used it up, and reads lost their places in a moving queue. Two existing tests showed it. Repeats and trials now leave half.
+- **Stuck reads took every trial** of a peer that was alive, since polling had been what sent the pings. An existing test showed it. The newest waiter now makes the trial, and in a small fabric a ping goes with it.
 - **Newest first for every pass** swapped a program's first two calls. Up to 64 operations keep their order.
 - **Ending refusals whenever peers come back** was replaced by the recovery, which covers the callers that needed it.
 - **Two pings a second** left callers that ask few roles with unmeasured sites. Beside a hot crowd the other roles' p99 was 186 ms on two seeds, and 153 and 159 ms with ten. Once a ping was one datagram, ten cost the cold start and the slow hosts nothing.

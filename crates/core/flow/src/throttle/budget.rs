@@ -13,10 +13,20 @@ const HEDGE_COST: u32 = 8;
 pub enum Prospect {
     /// Its operation has yet to ask that peer in this view.
     Untried,
-    /// It has done so this often.
-    Repeated(u8),
-    /// The peer is down, its site is silent, or it is not ready for it.
-    Trial,
+    /// It is a repeat, or a trial of a peer that is down, not ready or in a silent site.
+    Doubtful {
+        /// One for each earlier try, and two for a trial.
+        doubts: u8,
+        /// Which of the two.
+        is_trial: bool,
+    },
+}
+
+impl Prospect {
+    /// That of a request after so many `tries`.
+    pub const fn doubtful(tries: u8, is_trial: bool) -> Prospect {
+        Prospect::Doubtful { doubts: tries.saturating_add(2 * is_trial as u8), is_trial }
+    }
 }
 
 /// Limits the requests that are repeated, go to a silent site, or are for operations that have waited long.
@@ -45,7 +55,7 @@ impl RetryBudget {
 
     /// Takes a hedge against a queue, and says whether there was one. Those are not given back.
     pub fn try_hedge(&mut self, now: Time) -> bool {
-        let has_one = now >= self.allows_from(Prospect::Trial);
+        let has_one = now >= self.allows_from(Prospect::doubtful(1, false));
         self.0.charge(now, REFILL * HEDGE_COST * has_one.into());
         has_one
     }

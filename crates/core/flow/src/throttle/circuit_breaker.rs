@@ -49,9 +49,9 @@ impl CircuitBreaker {
         (2 * silence).clamp(Self::SHORTEST_OPEN, Self::LONGEST_OPEN).max(send_interval)
     }
 
-    /// Until when a trial is under way. Another request would only queue behind it.
-    pub fn open_until(&self) -> Time {
-        self.open_until
+    /// If a trial has had no answer, when the next may go. A sooner one would only queue behind it.
+    pub fn next_trial(&self) -> Option<Time> {
+        Some(self.open_until).filter(|&it| it > Time(0))
     }
 
     /// Whether the link has failed, and the peer has not answered since.

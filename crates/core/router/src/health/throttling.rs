@@ -30,11 +30,11 @@ impl Health {
         self.knows_of_overload(now) && self.throttle(now, peer).sheds_until().is_some()
     }
 
-    /// Until when `peer`'s circuit breaker keeps a request back, if it does. A chunk to be `stored`
+    /// When `peer`'s circuit breaker lets a trial pass, if it has tripped. A chunk to be `stored`
     /// waits only for a link, so that a peer that has paused does not miss its copy.
     pub fn next_trial(&self, now: Time, peer: PeerId, stored: bool) -> Option<Time> {
         let breaker = &self.throttle(now, peer).breaker;
-        Some(breaker.open_until()).filter(|&it| now < it && (breaker.is_link_broken() || !stored))
+        breaker.next_trial().filter(|_| breaker.is_link_broken() || !stored)
     }
 
     /// Takes a place in the next packet for `peer`, and returns when that leaves. Packets are at
