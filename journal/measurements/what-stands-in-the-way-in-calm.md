@@ -1,0 +1,27 @@
+# What stands in the way in calm
+
+A request passes 10.4 packets' ends where 6 to 7 would do, and the detector has 1.2 of them. This was a search for cheap ones. **None was taken,** and the first version's lead of 1.16 times on `lanternway-small.toml` was not measured again.
+
+## No rise since the last release
+
+Release builds without the guide ran at the same moment on the same four cores, with 48 peers and 37.5 requests a second for each.
+
+| Seeds 1 and 2 | Requests a CPU second | Frames a request | Wake-ups |
+|---|---|---|---|
+| `582652bd` | 1,686; 1,824 | 2.54; 2.50 | 4.34; 4.32 |
+| `09df9cfb` | 1,699; 1,799 | 2.49; 2.54 | 4.29; 4.35 |
+
+## The detector's packets
+
+These are sent by a simulated host of four peers, in a fabric of 248, of its 718 a second. Probes are counted by reading, and come on top. On 280 rented machines, an idle one passes about 300 packets a second, in and out, and a loaded one 1,750.
+
+| | A second | What fewer would cost, by reading |
+|---|---|---|
+| Kernel probes and their acknowledgements | 40 | One for each machine would spare 30, and its other peers would fail over a view later. Skipping a target that was just heard would find its death 0.2 s later |
+| Counts between groups | 44 | Asking only a majority of the groups would spare a third, and make each late delegate a lapse's beginning. For each host they hardly grow with the fabric |
+| A beacon's flashes, and the monitors' answers | 38 | Answering every second one would spare 10, and find a deaf site 0.1 s later. With 1,120 peers there are 17 |
+| Pings and pongs, mostly polls; proofs | 28; 14 | Older proofs, so that a shorter pause of a delegate stops writes |
+| Beats | 11 | Neighbours already take turns |
+
+So the three that could be trimmed are 55 of about 760 packets, or 7%, and each is paid for with slower detection or less slack. The rest of the excess is in [what is left of a request](what-is-left-of-a-request.md).
+The profile of a calm peer is flat: after copies, no function has 2% of its time.
