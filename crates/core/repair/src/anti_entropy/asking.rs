@@ -221,6 +221,7 @@ impl AntiEntropy {
         remotes: &Remotes,
         is_recovering: impl FnOnce() -> bool,
     ) {
+        let gives_way = self.returning.as_mut().is_some_and(|it| it.gives_way(cx.now, remotes));
         if cx.now < self.queue.next_turn().min(self.next_initial_round()) {
             return;
         }
@@ -238,7 +239,7 @@ impl AntiEntropy {
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
         let has_returned = store.slots.is_behind_in_any();
-        let rests = !has_returned || self.returning.is_some_and(|it| it.gives_way(cx.now, remotes));
+        let rests = !has_returned || gives_way;
         let interval = interval(store) * if has_returned { 1 } else { slowdown };
         let me = store.me().unwrap_or(PeerId(0));
         let site_of = |peer| store.view.member(peer).map(|member| member.site);

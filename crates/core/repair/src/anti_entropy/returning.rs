@@ -18,6 +18,8 @@ const LONGEST_RUSH: Duration = Duration::from_secs(8);
 pub(super) struct Returning {
     since: Time,
     have_most_stayed: bool,
+    /// On a full host a process finds no queue now and then, so one is enough.
+    has_been_late: bool,
 }
 
 impl Returning {
@@ -26,14 +28,15 @@ impl Returning {
         let stayed = || store.view.members().filter(|(_, it)| it.settled).count();
         store.slots.is_behind_in_any().then(|| Returning {
             since: before.map_or(now, |it| it.since),
+            has_been_late: before.is_some_and(|it| it.has_been_late),
             have_most_stayed: 2 * stayed() > store.view.roster_len(),
         })
     }
 
     /// Whether its turns rest as those of any other comparisons do.
-    pub fn gives_way(self, now: Time, remotes: &Remotes) -> bool {
-        let age = now - self.since;
-        self.have_most_stayed
-            && (age < FIRST_RUSH || age < LONGEST_RUSH && remotes.own(now) > LATE / 8)
+    pub fn gives_way(&mut self, now: Time, remotes: &Remotes) -> bool {
+        self.has_been_late |= remotes.own(now) > LATE / 2;
+        let rush = if self.has_been_late { LONGEST_RUSH } else { FIRST_RUSH };
+        self.have_most_stayed && now - self.since < rush
     }
 }
