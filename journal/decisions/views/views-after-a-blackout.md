@@ -9,7 +9,7 @@ A trace of each call in the simulator, with 248 peers on 62 such hosts, showed t
 
 | Wait | Cause | Now |
 |---|---|---|
-| A second view for each restart | A start that follows a process across a cold start must list where its folder ended, and asked only once it was admitted | Its request carries that, and waits up to 1 s for the folder to be read. The edit is the old one |
+| A second view for each restart | A start that follows a process across a cold start must list where its folder ended, and asked only once it was admitted | Its request carries that once the folder is read. The edit is the old one |
 | 3 s before a view | Every returning peer is views behind, so the proposer rested for the very peers that waited for it | Nothing that a running process waits for rests, unless it has fallen silent during its probation |
 | A new proposer after each view | Views prefer settled members, and those were the ones that had yet to start. Each was searched for, and began with promises and without links | The first view marks the absent down, and its proposer stays |
 | Requests that came seconds after their peers' votes | They searched the first ranks, one timeout after another, while votes took the tree | A restart sends its request to the delegate that has called it, and that one to its proposer |
@@ -59,13 +59,15 @@ That is read from the code and from who adopted each view first. Such voters are
 - **Marking the absent down, with nothing else,** made five cold starts in a row. A member that is down since before the last one owes no reach, so that would have weakened the check for clones. Hence one cold start, and no marking unless the view lists a majority.
 - **Waiting for the proposer's proof** in place of promises took up to 3 s, since it needs nearly all who are listed.
 - **Greetings among the first ranks, and delegates chosen among the applicants,** gained nothing beside requests that follow the call. "Remove two aids to finding the proposer that gained nothing" took them out.
+- **Holding a restart's request for up to 1 s, until its folder was read,** spared a twentieth of the peers a second view, about 0.9 s, and the host model's figures above include it.
+  But a returning site's request then queued behind its callers' handshakes. In three seeds of `site-returns.toml` 7, 0 and 8 requests failed with it, and none without. "Ask to be admitted before the folder is read" removed it.
+  That scenario is marginal in any case: with none of these changes, the third seed failed 6.
 - **Asking a cut-off group's delegates less often** left the detector's dials into a cut at 8 a second for each host.
 
 ## Costs
 
 - A site that has kept its power is marked down if none of its votes has come 0.45 s after the call, while a majority of restarts has voted. It then asks to come back.
 - Views follow each other as fast as they are decided while peers start: 13 in each of three seeds, where there were 6, 7 and 16, with 1,120 peers and free messages.
-- A crashed peer whose folder is slow to read is admitted up to 1 s later.
 
 ## What stands in the way
 

@@ -13,11 +13,8 @@ use crate::requests::{ChangeRequest, Origin};
 use crate::wire::MembershipMessage as Message;
 use alloc::format;
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, History, Source, Time, TrustLevel, ViewVersion};
+use selvedge_types::{Bytes, Cx, History, Source, TrustLevel, ViewVersion};
 use selvedge_view::{Edit, Kinship, MemberRequest, Reach, View};
-
-/// How long a start that has crashed waits to know its [`Reach`], so that one view can list both.
-const READ_WITHIN: Duration = Duration::from_secs(1);
 
 /// What becomes of a peer's frame. No machine may see one that is not to be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,11 +79,8 @@ impl Membership {
             let lineage = &mut self.view_log.lineage;
             lineage.reach = Some(Reach { roles, chunks: first.unwrap_or(found), is_damaged });
             lineage.word = lineage.reach.filter(|_| !is_damaged);
-            self.reads_until = Some(Time(0));
             self.ask_for_needs(cx);
             self.list_reach(cx);
-        } else if self.reads_until.is_none() && self.has_crashed() {
-            self.reads_until = Some(cx.now + READ_WITHIN);
         }
     }
 

@@ -115,8 +115,6 @@ pub struct Membership {
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
     reported_at: Time,
-    /// Until when a start holds its request back, while it reads where its folder's data ends.
-    reads_until: Option<Time>,
     /// When this process, if it is still not admitted, next says why.
     complain_at: Time,
     /// When this peer, if it is marked down, next considers asking to come up.
@@ -183,7 +181,6 @@ impl Membership {
             forgetting: Forgetting::default(),
             nudged_at: Time(0),
             reported_at: Time(0),
-            reads_until: None,
             complain_at: cx.now + work::COMPLAIN_EVERY,
             return_at: Time(0),
             confirm_removal_at: Time::NEVER,

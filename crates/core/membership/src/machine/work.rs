@@ -67,9 +67,7 @@ impl Membership {
     pub(super) fn ask_for_needs(&mut self, cx: &mut Cx) {
         let is_holding = self.view.as_ref().is_some_and(|view| self.doubts_address(view));
         self.own_address.is_holding = is_holding;
-        let is_reading = self.reads_until.is_some_and(|until| cx.now < until);
-        let view =
-            self.view.as_ref().filter(|view| !is_holding && !is_reading && !self.holds_back(view));
+        let view = self.view.as_ref().filter(|view| !is_holding && !self.holds_back(view));
         let need = view.and_then(|view| self.presence.needs(cx, view, &self.view_log));
         need.into_iter().for_each(|request| self.request(cx, request, Origin::Own));
     }
@@ -102,7 +100,6 @@ impl Membership {
             if self.pending.declared_losses().next().is_some() && self.is_majority_stuck(cx.now) {
                 self.pending.prolong_losses(cx.now);
             }
-            due = due.min(self.end_reading(cx));
             self.keep_checking(cx, &view);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
@@ -136,17 +133,6 @@ impl Membership {
         let soonest = Time(cx.now.0 + 1);
         self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
         self.timer = if self.work_at > soonest { self.work_at } else { Time::NEVER };
-    }
-
-    /// Asks to be admitted without the folder's reach, once that has taken too long to read.
-    fn end_reading(&mut self, cx: &mut Cx) -> Time {
-        let Some(until) = self.reads_until.filter(|&it| it > Time(0)) else { return Time::NEVER };
-        if cx.now < until {
-            return until;
-        }
-        self.reads_until = Some(Time(0));
-        self.ask_for_needs(cx);
-        Time::NEVER
     }
 
     /// What this process's votes say of its start.

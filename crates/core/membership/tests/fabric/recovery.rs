@@ -1,7 +1,9 @@
 //! How many views a large fabric takes to come back from a blackout or a cut, and how soon.
 
 use crate::world::World;
+use selvedge_membership::MembershipMessage;
 use selvedge_testkit::ms;
+use selvedge_types::net::Protocol;
 use selvedge_types::{Duration, PeerId};
 
 /// Cuts all power, and starts the peers in a drawn order over 6 s. Until then their machines refuse
@@ -56,31 +58,16 @@ fn after_a_blackout_each_peer_serves_soon_after_it_and_a_quorum_run() {
 fn one_view_lists_a_restart_and_where_its_folder_ends() {
     let mut world = World::running(1, 3, 3);
     (0..3).for_each(|host| world.cut_power(host));
-    let before = world.newest();
     for host in 0..3 {
         world.start(host);
-        world.until(ms(100), |world| world.hosts[host].machine.as_ref().unwrap().view().is_some());
-        world.with(host, |it, cx| it.has_data_to(cx, (None, None), false));
-    }
-    world.run(ms(500));
-    for host in 0..3 {
         world.with(host, |it, cx| it.has_data_to(cx, (Some(1), Some((0, 0))), false));
-        world.run(ms(1));
     }
-    world.converge(ms(2000));
-    let view = world.view(0);
-    assert!(view.members().all(|(_, it)| it.successions.len() == 1 && !it.owes_reach()));
-    assert!(view.members().any(|(_, it)| it.admitted.0 == before + 1));
-}
-
-#[test]
-fn a_start_that_is_slow_to_read_its_folder_is_admitted_meanwhile() {
-    let mut world = World::running(1, 5, 3);
-    world.cut_power(4);
-    world.start(4);
-    world.until(ms(100), |world| world.hosts[4].machine.as_ref().unwrap().view().is_some());
-    world.with(4, |it, cx| it.has_data_to(cx, (None, None), false));
-    world.converge(ms(2000));
+    let before = world.newest();
+    let first = world.until(ms(5000), |world| world.newest() > before);
+    let views = world.hosts.iter().filter_map(|host| host.machine.as_ref()?.view());
+    let view = views.max_by_key(|it| it.version()).unwrap();
+    assert!(view.members().any(|(_, it)| it.successions.len() == 1), "none after {first:?}");
+    assert!(view.members().all(|(_, it)| !it.owes_reach()));
 }
 
 #[test]
@@ -102,19 +89,18 @@ fn voters_whose_requests_are_late_do_not_take_the_first_ranks_after_a_blackout()
     let mut world = World::running(1, 200, 10);
     let (before, first) = (world.newest(), world.proposer(0));
     (0..200).for_each(|host| world.cut_power(host));
-    for host in 0..200 {
-        let is_late = host % 7 == 3 && host != first;
-        world.start(host);
-        while is_late && world.hosts[host].machine.as_ref().unwrap().view().is_none() {
-            world.run(ms(1));
-        }
-        if is_late {
-            world.with(host, |it, cx| it.has_data_to(cx, (None, None), false));
-        }
-    }
+    world.net.loses = Box::new(move |packet| {
+        let envelope = packet.frame.open().unwrap();
+        let is_late = packet.from % 7 == 3 && packet.from != first;
+        is_late
+            && envelope.protocol == Protocol::Membership
+            && matches!(envelope.message(), Ok(MembershipMessage::Submit { .. }))
+    });
+    (0..200).for_each(|host| world.start(host));
     world.until(ms(5000), |world| world.newest() > before);
     let view = world.view(first);
     assert!(view.members().any(|(_, it)| it.admitted < view.version()), "none is late");
     assert!(view.members().all(|(_, it)| it.is_up() == (it.admitted == view.version())));
-    world.converge(ms(3000));
+    world.net.loses = Box::new(|_| false);
+    world.converge(ms(10_000));
 }
