@@ -646,6 +646,12 @@ fn a_write_outlasts_links_that_a_full_line_starves_but_not_for_ever() {
     assert!(matches!(write_past_starved_links(1000), (..=75, false)));
 }
 
+#[test]
+#[should_panic(expected = "a write outlasts its 10 s")]
+fn known_issue_a_write_to_silent_holders_waits_a_minute_on_a_full_line() {
+    assert!(write_past_starved_links(1000).0 <= 15, "a write outlasts its 10 s");
+}
+
 /// Two holders of one slot fall silent, while writes of `size` to it and to other slots go on at once.
 /// Gives the longest time that one took to end. With `is_thin`, the line is full and a view marks the two down.
 fn write_into_a_cut(size: usize, is_thin: bool) -> Duration {
