@@ -43,6 +43,8 @@ Those three runs had the fixed pace from the start, and fellows that answer by d
 
 On the 280 machines, `9bebc646` had the first four changes without the datagrams of bodies, and changes to callers and dials. Peers were ready 26, 30 and 47 s after the last start: half, 90% and the last. The last view that they needed came after 13 s. One slot in a hundred then stayed in doubt for up to 25 s more, as it had lost a question twice. So the second try is now repeated too.
 
+`458b6cf9` had all of this and quicker views, and gave 13, 24 and 48 s, which misses the goals of 10 and 20. Its last view came 6 s after the last start. Up to 27 weak machines then stayed full for 25 s, and the tail is likely theirs, but it was not traced.
+
 ## The price, and the two designs
 
 The fixed pace competes with a returned site's own callers. In `site-returns.toml`, whose hosts are saturated, for seeds 1 to 3:

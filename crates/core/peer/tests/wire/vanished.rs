@@ -245,6 +245,13 @@ fn a_running_holder_that_has_lost_names_stands_in_for_no_other() {
         let is_wholes = move |it: &Packet| {
             it.from == whole && (is_repair(it) || it.frame.body.len() >= CHUNK.len())
         };
+        // A name that is in memory outlives its files, so others must take its place there.
+        let is_only_stored = |number: u8| {
+            fabric.submit(Operation::Put { bytes: vec![number].into(), fence: None });
+            fabric.wait(5);
+            peer(&fabric, bereft).lookup(&Hash::of(&CHUNK)) == Presence::Loading
+        };
+        assert!((0..30).any(is_only_stored));
         // Until the index has dropped the name, a comparison would pass it on.
         fabric.net.loses = Box::new(move |it| is_wholes(it) || it.to == behind && is_repair(it));
         fabric.peers[whole].take_if(|_| dies);
