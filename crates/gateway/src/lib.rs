@@ -16,7 +16,6 @@ mod patron;
 mod problems;
 mod public;
 mod questions;
-mod readings;
 mod reply;
 mod rounds;
 mod routes;
@@ -27,6 +26,7 @@ mod threads;
 mod timing;
 mod transfers;
 mod upload;
+mod witnesses;
 
 pub use certificate::https;
 pub use connections::Budgets;
@@ -58,7 +58,7 @@ pub struct Gateway {
     proxies: Vec<IpAddr>,
     sharing: sharing::Sharing,
     catalogs: Arc<catalogs::Catalogs>,
-    readings: Arc<readings::Readings>,
+    witnesses: Arc<witnesses::Witnesses>,
     salts: Arc<salt::Salts>,
     questions: Arc<questions::Questions>,
     views: OnceCell<watch::Receiver<Option<Arc<View>>>>,
@@ -76,7 +76,7 @@ impl Gateway {
     pub fn new(peer: PeerHandle, tokens: TokenDigests, registry: Registry) -> Gateway {
         Gateway {
             catalogs: Arc::new(catalogs::Catalogs::new(peer.clone(), false)),
-            readings: Arc::default(),
+            witnesses: Arc::default(),
             salts: Arc::new(salt::Salts::new(peer.clone())),
             questions: Arc::new(questions::Questions::new(peer.clone())),
             views: OnceCell::new(),

@@ -19,4 +19,6 @@
 
 Each was run once. The first two columns were measured beside a compiler.
 
-**Test.** `readings.rs` in the gateway has the rule, and `test_frozen.py` is unchanged. No test measures the pace.
+**Later.** A catalog [can be frozen with its gateway](../orders/a-frozen-pair-acted-late.md), so most peers' clocks must now agree.
+
+**Test.** `witnesses.rs` in the gateway has the rule. No test measures the pace.

@@ -6,9 +6,8 @@ use crate::Gateway;
 use crate::auth::Granted;
 use crate::connections::{Connection, lock};
 use crate::error::Error;
-use crate::readings::Readings;
+use crate::witnesses::Witnesses;
 use selvedge_dataset::{Basis, Datasets, Fabric, OUTDATED, Result};
-use selvedge_role::Call;
 use selvedge_types::operation::{Failure, Operation, Outcome, RoleError};
 use selvedge_types::{Duration, Hash};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,7 +22,8 @@ const SILENCE: Duration = Duration::from_secs(9);
 pub struct OnBehalf {
     peer: Peer,
     given: Given,
-    readings: Arc<Readings>,
+    witnesses: Arc<Witnesses>,
+    is_confirmed: Arc<AtomicBool>,
     is_closing: Arc<AtomicBool>,
     /// Whether the fabric has been silent while the gateway closes. The other peers may have stopped.
     has_given_up: Arc<AtomicBool>,
@@ -62,7 +62,8 @@ pub async fn for_draft(
     Ok(Datasets(OnBehalf {
         peer,
         given,
-        readings: gateway.readings.clone(),
+        witnesses: gateway.witnesses.clone(),
+        is_confirmed: Arc::default(),
         is_closing: gateway.is_closing.clone(),
         has_given_up: Arc::default(),
         named: None,
@@ -82,10 +83,7 @@ impl Fabric for OnBehalf {
             .upload
             .as_ref()
             .filter(|_| matches!(operation, Operation::Put { .. } | Operation::PutPinned { .. }));
-        let catalog = match &operation {
-            Operation::Query(it) if it.method == "basis" => Some(it.role.clone()),
-            _ => None,
-        };
+        let is_basis = matches!(&operation, Operation::Query(it) if it.method == "basis");
         let (began, outcome) = (Instant::now(), self.peer.execute(operation));
         let outcome = match storer {
             Some(on) => on.storing(outcome).await,
@@ -94,12 +92,12 @@ impl Fabric for OnBehalf {
         if outcome.is_err() && began.elapsed() >= SILENCE && self.is_closing.load(Relaxed) {
             self.has_given_up.store(true, Relaxed);
         }
-        if let Some(catalog) = catalog
-            && let Ok(basis) = Call::decode_outcome(outcome.clone())
-        {
+        if is_basis && outcome.is_ok() {
             // The catalog counts the time from its basis on, and this peer that before.
-            let Self { given, peer, readings, .. } = self;
-            given.confirm_basis(&peer.handle, readings, catalog, (began, basis)).await?;
+            let Self { given, peer, witnesses, is_confirmed, .. } = self;
+            Box::pin(given.confirm_often(&peer.handle, witnesses, is_confirmed.load(Relaxed)))
+                .await?;
+            is_confirmed.store(true, Relaxed);
         }
         outcome
     }

@@ -8,15 +8,14 @@
 use super::Answer;
 use crate::connections::Connection;
 use crate::error::Error;
-use crate::readings::{Reading, Readings};
+use crate::witnesses::{Reading, Witnesses};
 use crate::{Gateway, reply};
 use hyper::header::{CACHE_CONTROL, HeaderName, HeaderValue};
 use hyper::{StatusCode, http::request::Parts};
-use selvedge_dataset::Basis;
 use selvedge_live::PeerHandle;
 use selvedge_types::dating::Stamp;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
-use selvedge_types::{Duration, Incarnation, RoleId, SmolStr, Time};
+use selvedge_types::{Duration, Incarnation, SmolStr, Time};
 use serde_json::json;
 use std::{pin::pin, time::Instant};
 
@@ -85,20 +84,22 @@ impl Given {
         Ok(())
     }
 
-    /// The same, just after a catalog has given a `basis`. Its clock can often tell instead.
-    pub async fn confirm_basis(
+    /// The same, but a few peers' clocks can often tell instead. Unless they are most of the roster,
+    /// they only speak for the time since the request `was_confirmed`.
+    pub async fn confirm_often(
         self,
         peer: &PeerHandle,
-        readings: &Readings,
-        catalog: RoleId,
-        (asked, basis): (Instant, Basis),
+        witnesses: &Witnesses,
+        was_confirmed: bool,
     ) -> Result<(), Failure> {
         let Some(clock) = self.clock else { return Ok(()) };
-        let reading = Reading { basis, asked, came: Instant::now(), clock };
-        if readings.vouch_for(&catalog, &reading) {
+        let Some(reading) = Reading::take(peer, clock).await else {
+            return self.confirm(peer).await;
+        };
+        if (reading.is_of_all || was_confirmed) && witnesses.vouch_for(&reading) {
             return self.check_clock(peer).await;
         }
-        self.confirm(peer).await.map(|()| readings.note_confirmed(catalog, reading))
+        self.confirm(peer).await.map(|()| witnesses.note_confirmed(reading))
     }
 
     /// The same for a standstill that the peer has heard of already.
@@ -159,14 +160,14 @@ impl Stamped {
         peer.execute(self.order(order)).await
     }
 
-    /// A call, with the time that it has left. The core allows for a standstill that it hears of later.
+    /// A call, with the time that it has left. The core allows only for a standstill that it hears of.
     pub async fn call(
         self,
-        peer: &PeerHandle,
+        gateway: &Gateway,
         invocation: Invocation,
         key: Option<SmolStr>,
     ) -> Result<Operation, Failure> {
-        self.0.check_clock(peer).await?;
+        self.0.confirm_often(&gateway.peer, &gateway.witnesses, false).await?;
         Ok(Operation::LateCall { invocation, key, waited: self.0.age() })
     }
 }

@@ -83,7 +83,7 @@ pub async fn call(
             stamped::tie(&gateway.registry, &mut invocation, stamp);
         }
         // These kinds' methods publish, retire and revoke. What another kind's do, only its author knows.
-        Box::pin(given.stamped()?.call(&gateway.peer, invocation, key)).await?
+        Box::pin(given.stamped()?.call(gateway, invocation, key)).await?
     } else {
         given.while_unbroken(body.connection()).check()?;
         Operation::Call { invocation, key }

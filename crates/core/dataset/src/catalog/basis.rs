@@ -31,15 +31,6 @@ pub struct Basis {
     pub edited_since: Option<u64>,
 }
 
-impl Basis {
-    /// The most time that has passed at one catalog since an `earlier` basis, if one owner gave both.
-    pub fn ms_since(&self, earlier: &Basis) -> Option<u64> {
-        let steady = self.steady.1.checked_sub(earlier.steady.1)?;
-        let wall = self.wall_ms.abs_diff(earlier.wall_ms);
-        (self.steady.0 == earlier.steady.0).then_some(steady.max(wall))
-    }
-}
-
 /// Refuses a change that may have been long on its way.
 pub(super) fn check_age(cx: &Context, basis: Option<Basis>) -> Result {
     let is_young = |it: Basis| {
