@@ -186,6 +186,25 @@ def test_pages_that_no_rel_marks_are_found(fabric: Fabric, site: Site) -> None:
     assert follow(fabric, site.url).keys() == {"a", "b", "c", "d", "next"}
 
 
+def test_a_wrong_guess_of_a_further_page_changes_nothing(fabric: Fabric, site: Site) -> None:
+    odd = ["?zip=1", "?login=1", "?admin=1", "?rev=3", "?pg=2"]
+    more = '<a href="/terms?in=en">More...</a><a href="new/">&#9654;</a>'
+    site.answers = {f"/{it}": file(b"1") for it in ["a.csv", "b.csv", "gone.csv", "v2/c.csv"]} | {
+        "/": page("a.csv", *odd, more=more),
+        "/?zip=1": (403, HTML, NOTICE),
+        "/?admin=1": (401, HTML, NOTICE),
+        "/?rev=3": page("a.csv?rev=3", "gone.csv?rev=3", "old/?rev=3"),
+        "/?pg=2": page("b.csv?pg=2"),
+        "/v2/": page("../", "c.csv"),
+        "/sso/": page("form"),
+    }
+    for path, to in {"/?login=1": "/sso/", "/terms": "/sso/", "/new/": "/v2/"}.items():
+        site.answers[path] = 302, {"Location": to}, b""
+    assert follow(fabric, site.url).keys() == {"a.csv", "b.csv", "new/c.csv"}
+    site.answers["/?pg=2"] = 500, HTML, NOTICE
+    assert "may lead to a further page" in run(fabric, "mirror", "sync", "obs").stderr
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_known_issue_a_stored_notice_for_one_new_name_is_kept(fabric: Fabric, site: Site) -> None:
     site.answers = {"/README": file(NOTICE, HTML)}

@@ -38,6 +38,8 @@ struct Pages {
     /// Each with whether it is only guessed to be a page of this listing.
     due: VecDeque<(Url, bool)>,
     seen: BTreeSet<Hash>,
+    /// Whether the one that is being read is such a guess.
+    is_guess: bool,
     is_titled: bool,
     has_parent: bool,
     has_content: bool,
@@ -46,6 +48,11 @@ struct Pages {
 /// Stands for the words of a link's query, without their values.
 fn form(link: &Url) -> Hash {
     Hash::of(Vec::from_iter(link.query_pairs().map(|it| it.0)).join("&").as_bytes())
+}
+
+/// Whether `link` hands on all of its page's query.
+fn repeats_query(link: &Url, page: &Url) -> bool {
+    page.query().is_some() && page.query_pairs().all(|it| link.query_pairs().any(|own| own == it))
 }
 
 impl Pages {
@@ -74,6 +81,7 @@ impl Pages {
         let (at, parent) = (self.at.clone(), self.at.join("..").ok());
         let (mut base, mut elsewhere) = (None, None);
         let (had, mut last, mut guesses) = (self.folder.len(), None, Vec::new());
+        let (was_due, mut viewed) = (self.due.len(), BTreeSet::new());
         for (number, mark) in page::marks(page).enumerate() {
             if number % 256 == 255 {
                 tokio::task::yield_now().await;
@@ -119,6 +127,10 @@ impl Pages {
                     } else if at.scheme() == "https" && link.scheme() == "http" {
                         _ = link.set_scheme("https");
                     }
+                    if self.is_guess && repeats_query(&link, url) {
+                        charge.add(LINK_COST + name.len())?;
+                        viewed.insert(name.clone());
+                    }
                     // A folder's query only orders its page.
                     if is_folder {
                         link.set_query(None);
@@ -137,6 +149,11 @@ impl Pages {
         // Any other link with a query may be a search, unless the page's files of data have its like.
         for (name, link) in doubtful.into_iter().filter(|it| forms.contains(&form(&it.1))) {
             self.folder.add(name, Some(Detail::Address(link)))?;
+        }
+        // With its own addresses for the same names, it shows the folder as it was, or another branch.
+        if self.folder.had_any(had, &viewed) {
+            self.folder.truncate(had);
+            self.due.truncate(was_due);
         }
         // A calendar or an order of the same names goes on for ever.
         if !guesses.is_empty() && (self.seen.len() == 1 || self.folder.has_grown_from(had)) {
@@ -158,11 +175,16 @@ impl Folders {
         Ok(answer)
     }
 
-    /// Asks for the next page that is due. A guess may lead to an archive of the folder, or to nothing.
+    /// Asks for the next page that is due. A guess may lead to an archive of the folder, a login or nothing.
     async fn next_page(&self, pages: &mut Pages) -> Result<Option<Answer>, Fault> {
         while let Some((next, is_guess)) = pages.due.pop_front() {
+            let doubt = |it: Fault| Fault {
+                cause: format!("{}, at a link that may lead to a further page", it.cause),
+                ..it
+            };
+            pages.is_guess = is_guess;
             let answer = match is_guess {
-                true => self.requests.send(Method::GET, &next).await?.filter(Answer::is_html),
+                true => self.requests.guess(&next).await.map_err(doubt)?.filter(Answer::is_html),
                 false => Some(self.page(&next).await?),
             };
             let Some(answer) = answer else { continue };
@@ -194,9 +216,10 @@ impl Server for Folders {
             return Err(fault(&url, "it is not a folder's page in HTML"));
         }
         at.set_query(None);
-        let (folder, (due, is_titled, has_parent, has_content)) =
+        let (folder, (due, is_guess, is_titled, has_parent, has_content)) =
             (Folder::new(account), Default::default());
-        let mut pages = Pages { folder, at, due, seen, is_titled, has_parent, has_content };
+        let mut pages =
+            Pages { folder, at, due, seen, is_guess, is_titled, has_parent, has_content };
         let named = |it: Fault| fault(&url, it.cause);
         loop {
             let (found, may_be_cut, mut charge) =

@@ -205,12 +205,27 @@ impl Requests {
         self.send_with(method, url, &HeaderMap::new()).await
     }
 
-    /// The same, where `range` may ask for a part.
+    /// The same for an address that may lead to anything, so that a refusal shows only a wrong guess.
+    pub async fn guess(&self, url: &Url) -> Result<Option<Answer>, Fault> {
+        self.follow(Method::GET, url, &HeaderMap::new(), true).await
+    }
+
+    /// The same as `send`, where `range` may ask for a part.
     pub async fn send_with(
         &self,
         method: Method,
         url: &Url,
         range: &HeaderMap,
+    ) -> Result<Option<Answer>, Fault> {
+        self.follow(method, url, range, false).await
+    }
+
+    async fn follow(
+        &self,
+        method: Method,
+        url: &Url,
+        range: &HeaderMap,
+        is_guess: bool,
     ) -> Result<Option<Answer>, Fault> {
         let mut at = url.clone();
         for _ in 0..=REDIRECTS {
@@ -223,13 +238,17 @@ impl Requests {
                     let next = at.join(&crate::page::reference(to.as_bytes())).ok();
                     let next = next.filter(|it| matches!(it.scheme(), "http" | "https"));
                     let next = next.ok_or_else(|| fault(url, "it redirects to no web address"))?;
-                    if at.scheme() == "https" && next.scheme() == "http" {
+                    if is_guess && leaf(&next) != leaf(url) {
+                        return Ok(None);
+                    } else if at.scheme() == "https" && next.scheme() == "http" {
                         return Err(fault(url, "it redirects from HTTPS to plain HTTP"));
                     }
                     at = next;
                     continue;
                 }
                 404 | 410 => return Ok(None),
+                // These two pass.
+                400..500 if is_guess && !matches!(status.as_u16(), 408 | 429) => return Ok(None),
                 200 => return check_redirected(url, &answer).map(|()| Some(answer)),
                 206 if !range.is_empty() => return Ok(Some(answer)),
                 // A server that lists no folders forbids them.

@@ -84,6 +84,15 @@ impl Folder {
         !new.is_empty()
     }
 
+    /// Whether any of `names` was among its first `count`.
+    pub fn had_any(&self, count: usize, names: &BTreeSet<Vec<u8>>) -> bool {
+        !names.is_empty() && self.names[..count].iter().any(|it| names.contains(&*it.name))
+    }
+
+    pub fn truncate(&mut self, count: usize) {
+        self.names.truncate(count);
+    }
+
     pub fn len(&self) -> usize {
         self.names.len()
     }
