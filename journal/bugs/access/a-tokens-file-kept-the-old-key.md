@@ -12,4 +12,6 @@
 
 A file that has met no renewed peer has the same bytes as before the rotation, and a copy answers as the fabric did. So nothing can tell them apart but a date, and certificates have none, so that no clock can split a fabric. A read-only file learns only for its process, and warns.
 
+An independent test found that a client hung in its handshake if its file was a named pipe, which it opened again. Only a regular file is rewritten now.
+
 **Test.** `succession.rs` in the links.

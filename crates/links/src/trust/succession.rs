@@ -4,7 +4,7 @@
 //! authority.** The old key has signed the new one, and that has signed the peer's word.
 
 use super::{ClientCredentials, tls};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -82,6 +82,8 @@ impl Follower {
 
     fn store(&self, old: &str, new: &str) -> Result<()> {
         let Some(path) = &self.file else { return Ok(()) };
+        // A pipe has been read, and may never be written again.
+        ensure!(path.is_file(), "{} is no regular file", path.display());
         let found = ClientCredentials::load(path)?;
         // Otherwise somebody has replaced it meanwhile.
         if found.authority == old {
@@ -166,6 +168,21 @@ fn a_named_tokens_file_drops_the_old_key_once_a_rotation_has_ended() {
         assert!([&running, &start()].iter().all(|it| takes(it, &between) && !takes(it, &old)));
     }
     assert!(link.is_symlink() && file.metadata().unwrap().permissions().mode() & 0o777 == 0o640);
+}
+
+#[test]
+fn credentials_from_a_pipe_are_not_read_again() {
+    let (mut authority, folder) =
+        (super::Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+    let pipe = folder.path().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let given = authority.client(selvedge_types::net::Access::Read);
+    let client = Follower::of(&ClientCredentials { file: Some(pipe), ..given }).unwrap();
+    let old = authority.issue("a").unwrap();
+    authority.begin_rotation().and_then(|()| authority.finish_rotation()).unwrap();
+    let (renewed, (done, verdicts)) = (authority.issue("a").unwrap(), std::sync::mpsc::channel());
+    std::thread::spawn(move || done.send([takes(&client, &renewed), takes(&client, &old)]));
+    assert_eq!(verdicts.recv_timeout(std::time::Duration::from_secs(60)), Ok([true, false]));
 }
 
 #[test]
