@@ -47,6 +47,8 @@ A start whose peer is down now waits for a fellow that has crashed and is not ou
 | Let the true folder keep its standing | The empty start acknowledges writes in other slots at once, so views would need a standing for each slot |
 
 **The cost.** A replaced disk begins to refill a minute later while any fellow holder is down. In a large fabric that is usual.
+An independent test found a second cost. If a third peer of five crashes or stops within that minute, two listed peers are left, and the blank vote makes no quorum for the view that would list it. No role serves until a peer is back, also after the minute. Without the wait, 11 of 40 did.
+To hold nobody while no vote is to spare would undo the fix in a fabric of five, where it was found. To admit the start with a third peer's orderly stop would do so whenever an operator stops all to mount volumes. It is a known issue.
 
 ## The held peer said `degraded`
 

@@ -21,9 +21,22 @@ The same test found both.
 
 The first version asked for a proof that had *begun* after the take-over, and still stopped real peers whose reboot came at once. A proof that still held is enough.
 That a process is older than the take-over is not enough. It may be the one old machine that nobody stopped, and would then keep the forgotten ones going.
-Only a folder that took no part dates the take-over by another machine's wall clock. Views also record a rehearsal now, in place of a message that went round the ring.
+Views also record a rehearsal now, in place of a message that went round the ring.
 
 **Cost.** A take-over takes one more view, and its list stays in views, at about 8 bytes an address. A process that asks acknowledges nothing until it has its answer, and stops 2 s later than it did if none comes.
+
+## A wrong clock let a rehearsal stop the real fabric
+
+An independent test of that change found this on real processes. A peer joined a rehearsal on an empty folder, with a clock that was two hours ahead. When it reached the real fabric, all three real peers exited and marked their folders.
+
+**Cause.** A folder that took no part subtracted the view's date, which is another machine's, from its own clock. By that age the real fabric's last cold start came after the take-over.
+
+**The fix.** It asks its fellows for the age, records the date by its own clock, and greets nobody until then. The time since it first saw the list would not do: that is too low, and would spare forgotten machines that had rebooted earlier.
+It takes the view's date only if no fellow has answered for 20 s, as when all that knew have been wiped within a second of their successors' starts.
+
+**Cost.** Such a folder greets a second later, once, and writes one record.
+
+**Test.** `a_rehearsal_stops_nobody_for_a_wrong_clock_of_a_peer_that_took_no_part`.
 
 ## What stays
 

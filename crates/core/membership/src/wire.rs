@@ -124,7 +124,7 @@ pub enum TakeOverMessage {
     /// All but the `absent` have stored it, and are at these addresses. The receiver may vote.
     Warrant { order: u64, absent: Vec<PeerId>, sightings: Vec<Sighting>, until: Stamp },
     /// To an address that the take-over `by` has left so long ago. One that has turned out to be a
-    /// rehearsal gives no age. This and the next three get no standing.
+    /// rehearsal gives no age. This and the next five get no standing.
     Replaced { by: History, age: Option<Duration> },
     /// A peer of the replaced history has not stopped for that. It says whether its fabric goes on.
     Runs { by: History, goes_on: bool },
@@ -132,6 +132,10 @@ pub enum TakeOverMessage {
     AskWhetherItRan { by: History, age: Duration },
     /// It did.
     Ran { by: History },
+    /// From a fellow whose folder took no part in that take-over: how long ago was it?
+    AskAge { by: History },
+    /// So long, by the sender's own clock.
+    Age { by: History, age: Duration },
     /// The receiver has named this contact, which has not answered. It may be behind NAT.
     Fetch(SocketAddr),
     /// Passes that on. The receiver is to give its standing to this address, and so opens a link there.

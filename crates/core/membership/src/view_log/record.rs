@@ -39,7 +39,7 @@ pub(super) enum Record {
     Lineage(Lineage),
     /// The journal has lost the record of this start, which was the last to serve from the folder.
     Served(Incarnation),
-    /// The folder's part of what each take-over that it took part in has left, oldest first.
+    /// The folder's part of what each take-over that it took part in has left, and the dates of the others.
     Replaced(Vec<Replaced>),
 }
 

@@ -117,6 +117,33 @@ fn a_rehearsal_does_not_stop_a_fabric_of_two_of_which_one_has_rebooted_before_th
     }
 }
 
+#[test]
+fn a_rehearsal_stops_nobody_for_a_wrong_clock_of_a_peer_that_took_no_part() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, 3, 3);
+        let copies = copy(&mut world, 0..3);
+        world.net.partition(&copies);
+        (0..3).for_each(|at| world.cut_power(at));
+        (0..3).for_each(|at| world.start(at));
+        start_copies(&mut world, &copies);
+        world.run(ms(10_000));
+        give_take_over(&mut world, copies[0]);
+        world.run(ms(10_000));
+        let late = copies[2];
+        world.kill(late);
+        world.hosts[late].bench.disk = Disk::new(0);
+        world.hosts[late].clock_error_ms = 2 * 3_600_000;
+        world.start(late);
+        world.run(ms(30_000));
+        world.net.heal();
+        (0..3).for_each(|at| copies[..2].iter().for_each(|&copy| world.net.cut(at, copy)));
+        world.run(ms(25_000));
+        assert!((0..6).all(|at| world.serves(at)), "a real peer has stopped: seed {seed}");
+        let strangers = world.hosts[late].machine.as_ref().unwrap().strangers(world.net.now());
+        assert!(!strangers.is_empty(), "it has greeted nobody: seed {seed}");
+    }
+}
+
 /// It ran throughout, but had no majority from before the take-over until the others rebooted.
 #[test]
 fn an_old_peer_that_was_never_stopped_does_not_keep_the_forgotten_ones_going() {

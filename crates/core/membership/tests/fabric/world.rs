@@ -27,6 +27,8 @@ pub struct Host {
     pub trust_level: Option<TrustLevel>,
     pub fatal: Option<String>,
     pub disk_delay: Duration,
+    /// How far its wall clock is ahead.
+    pub clock_error_ms: u64,
     /// Whether only its own resolver leads its name to it.
     pub is_self_named: bool,
     /// Hosts that have the same number here are one machine, and so find each other's own names.
@@ -141,6 +143,7 @@ impl World {
             trust_level: None,
             fatal: None,
             disk_delay: ms(1),
+            clock_error_ms: 0,
             is_self_named: false,
             resolver: None,
             site,
@@ -307,6 +310,7 @@ impl World {
         let machine = host.machine.as_mut().expect("the process runs");
         host.bench.now = self.net.now();
         let mut cx = host.bench.cx();
+        cx.wall_ms += host.clock_error_ms;
         input(machine, &mut cx);
         // These folders have no roles.
         machine.must_keep_roles().into_iter().for_each(|_| machine.on_roles_kept());

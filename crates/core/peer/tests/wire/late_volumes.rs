@@ -375,6 +375,21 @@ fn a_replaced_disk_refills_unattended_though_another_holder_stays_off() {
     assert!(is_listed(&fabric, 3));
 }
 
+#[test]
+#[should_panic(expected = "three of five run, and nothing serves")]
+fn known_issue_a_replaced_disk_that_waits_for_a_fellow_is_missed_by_the_majority() {
+    let mut fabric = written(5);
+    [1, 3].into_iter().for_each(|node| fabric.peers[node] = None);
+    fabric.wait(10);
+    fabric.disks[3] = Disk::new(0);
+    fabric.start(3);
+    fabric.wait(30);
+    fabric.peers[4] = None;
+    fabric.wait(70);
+    let serves = append_to_all(&mut fabric).iter().any(Option::is_some);
+    assert!(serves, "three of five run, and nothing serves");
+}
+
 /// The empty start of `p1` is admitted. Says whether all lists serve if it is down for so long to be mounted.
 fn serve_once_mounted_in_turn(seconds: usize, is_orderly: bool) -> bool {
     let mut fabric = written(5);

@@ -132,6 +132,13 @@ impl Membership {
                 return self.on_ask_whether_it_ran(cx, from, by, age);
             }
             TakeOverMessage::Ran { by } => return self.take_overs.replacing.on_fellow_ran(by),
+            TakeOverMessage::AskAge { by } => {
+                let answer = self.age_of(cx, by).map(|age| TakeOverMessage::Age { by, age });
+                return answer.into_iter().for_each(|it| Message::TakeOver(it).send(cx, from));
+            }
+            TakeOverMessage::Age { by, age } => {
+                return self.date_take_over(by, cx.wall_ms.saturating_sub(age.as_millis() as u64));
+            }
             TakeOverMessage::Fetch(contact) => {
                 if self.take_overs.contacts.contains_key(&contact) {
                     Message::TakeOver(TakeOverMessage::Report(from)).send(cx, contact);

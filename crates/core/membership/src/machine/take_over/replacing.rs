@@ -25,6 +25,8 @@ const WITNESS_WAIT: Duration = Duration::from_secs(2);
 const PROOF_HOLDS: Duration = Duration::from_secs(3);
 /// It remembers so many cold starts that it has run through itself.
 const COLD_STARTS_KEPT: usize = 8;
+/// A folder that took no part asks its fellows so long for a take-over's age.
+const AGE_WAIT: Duration = Duration::from_secs(20);
 /// A majority that has been greeted for so long has lost all who would stop.
 const OUTLASTS: Duration = Duration::from_secs(20);
 
@@ -48,6 +50,8 @@ pub(super) struct Replacing {
     pub in_question_until: Time,
     /// The take-over after which one did.
     outlived: Option<History>,
+    /// Since when it has asked for the age of each take-over.
+    undated: Vec<(History, Time)>,
     has_vacated: bool,
 }
 
@@ -120,8 +124,8 @@ impl Membership {
         let may_greet = !self.history().is_pending() && self.has_majority(cx.now);
         if may_greet && self.take_overs.replacing.greet_at <= cx.now {
             self.take_overs.replacing.greet_at = cx.now + GREET_EVERY;
-            let unlisted = self.view_log.replaced.iter().find(|it| !view.lists_replaced(it));
-            let unlisted = unlisted.cloned();
+            let mut parts = self.view_log.replaced.iter().filter(|it| !it.addresses.is_empty());
+            let unlisted = parts.find(|it| !view.lists_replaced(it)).cloned();
             let up = view.members().filter(|it| it.1.is_up());
             let rank = up.take_while(|it| Some(it.0) != self.presence.id).count();
             for it in view.replaced() {
@@ -143,9 +147,7 @@ impl Membership {
         rank: usize,
         peers: usize,
     ) {
-        // Only a folder that took no part must go by another machine's clock.
-        let own = self.view_log.replaced.iter().find(|it| it.by == left.by);
-        let age = Duration::from_millis(cx.wall_ms.saturating_sub(own.unwrap_or(left).wall_ms));
+        let Some(age) = self.age_of(cx, left.by) else { return self.ask_age(cx, view, left) };
         let goes_on =
             view.replaced().iter().any(|it| it.by == left.by && it.goes_on) || left.goes_on;
         let greeting = TakeOverMessage::Replaced { by: left.by, age: (!goes_on).then_some(age) };
@@ -157,6 +159,43 @@ impl Membership {
         }
         let is_taken = |it| view.peer_at(Endpoint::Peer(it)).is_some_and(|it| view.is_up(it));
         all.into_iter().filter(|&it| !is_taken(it)).for_each(|to| greeting.send(cx, to));
+    }
+
+    /// How long ago the take-over was, if this machine's clock has dated it.
+    pub(super) fn age_of(&self, cx: &Cx, by: History) -> Option<Duration> {
+        let own = self.view_log.replaced.iter().find(|it| it.by == by)?;
+        Some(Duration::from_millis(cx.wall_ms.saturating_sub(own.wall_ms)))
+    }
+
+    /// Two machines' clocks may be hours apart, and an age that is too high would end a real fabric for a
+    /// rehearsal. So the view's date counts only if no fellow has one of its own.
+    fn ask_age(&mut self, cx: &mut Cx, view: &View, left: &Replaced) {
+        let undated = &mut self.take_overs.replacing.undated;
+        match undated.iter().find(|it| it.0 == left.by) {
+            Some(it) if cx.now - it.1 >= AGE_WAIT => {
+                return self.date_take_over(left.by, left.wall_ms);
+            }
+            Some(_) => {}
+            None => undated.push((left.by, cx.now)),
+        }
+        let fellows = view.members().filter(|it| it.1.is_up() && Some(it.0) != self.presence.id);
+        let fellows = Vec::from_iter(fellows.map(|it| it.1.address));
+        let first = cx.rng.below(fellows.len().max(1) as u64) as usize;
+        let question = Message::TakeOver(TakeOverMessage::AskAge { by: left.by });
+        share(&fellows, first, fellows.len().max(1)).for_each(|&to| question.send(cx, to));
+    }
+
+    /// Records when a listed take-over was by this machine's clock, unless the folder knows that.
+    pub(super) fn date_take_over(&mut self, by: History, wall_ms: u64) {
+        let is_listed = |by| self.view.iter().flat_map(|it| it.replaced()).any(|it| it.by == by);
+        if is_listed(by) && self.view_log.replaced.iter().all(|it| it.by != by) {
+            self.take_overs.replacing.undated.retain(|it| it.0 != by);
+            self.view_log.change_replaced(|all| {
+                all.retain(|it| !it.addresses.is_empty() || is_listed(it.by));
+                let (addresses, names) = (Vec::new(), Vec::new());
+                all.push(Replaced { by, wall_ms, addresses, names, goes_on: false });
+            });
+        }
     }
 
     /// Takes the resolver's answer for any name.
