@@ -11,7 +11,7 @@ On 280 machines of one core, `582652bd` lost nothing, but failed requests for 24
 ## Method
 
 `bench/many_hosts`, with default settings, builds of the `cargo install` profile, and a fifth of the requests through HTTP. Sixty sites lay in eight regions, 10 to 120 ms apart. Packets had up to 60,000 bytes, and none was dropped on purpose.
-A machine with no peers judged. **Each build had fresh machines,** whose processors and neighbours differ, so one build's gain over another is partly luck. A second *fails* if over 1% of some kind of request, due in it, fails or takes 10 s.
+A machine with no peers judged. **Machines differ from set to set, and from minute to minute,** so one build's gain over another is partly luck. A second *fails* if over 1% of some kind of request, due in it, fails or takes 10 s.
 Runs that were traced also read each machine's counters every second, 20 peers' `/metrics`, and a few profiles.
 
 **How to read a machine.** A full one shows no idle time and 25% stolen. That is the host's own work for its packets, so it comes with load. Of a full core the peers get 20%, the client 5%, and the tunnel with the kernel half.
@@ -45,3 +45,31 @@ Its native client refused up to 30% of its requests for as long as the load last
 
 **The surge** had no failing second here, and only that client refused anything. One client is 0.36% of the load, so three such machines make a second fail. That probably explains the earlier 8 s, whose records are gone.
 The simulator agrees. On 62 hosts a surge fails nothing. With three of them 2.5 times slower, one client refuses 1,530 requests, in the cold start and the surge's first seconds.
+
+## The mends, a build at a time
+
+Each cell is one run, and these are all the runs. No run lost a write, gave a wrong answer or marked a running peer down. The last three builds shared their machines, whose hosts stole two to four times as much from the third build on.
+
+| | The goal | `09df9cfb` | `9bebc646` | `ea7eb925` | `458b6cf9` |
+|---|---|---|---|---|---|
+| What it adds | | | Callers start slowly; fewer pings and dials; comparing keeps its pace | Views don't rest; no early refusals in a recovery | Links keep their large packets; quicker comparing |
+| **Blackout:** failing seconds after the last start | 6 | 46 | 28 | 35 | 26 |
+| Failed, with the stranded, in thousands | | 1,313 | 638 | 590 | 509 |
+| From that start until half are ready; 90%; all, s | 10; ; 20 | 46; 48; 85 | 27; 30; 47 | 30; 33; 96 | 13; 24; 48 |
+| Longest without an owner, s | | 41 | 37 | 37 | 25 |
+| **Heal:** failing seconds | 0 | 16 | 11 | 15 | 5 |
+| One view, s | 2 | 10.7 | 9.2 | 14.1 | 12.7 |
+| Failed in that whole run, with the stranded, in thousands | | 322 | 190 | 209 | 176 |
+| **Surge:** failing seconds | 0 | 0 | 0 | 0 | 0 |
+| **Main job:** failed, the stranded apart | 25 | 2,752 | 0 | 4,898 | 672 |
+| Storm p99, ms | 250 | 551 | 539 | 666 | 527 |
+| The worst second's p99, s | 1.5 | Over 1% failed | 3.1 | 3.4 | 3.0 |
+
+**Machines showed two things that the simulator could not.**
+
+- **Silence made links narrow.** After a heal, frames and bytes came back to calm, but machines passed 2,950 packets a second for 1,750. `ss` then showed that none of 8,257 links had small segments before a blackout, and 970 afterwards, which carried half of all TCP packets.
+  A link that had stalled blamed its packets' size for 15 minutes. Failed dials used to clear that, and they had just been removed. With the mend, 14 of 15,000 links are narrow.
+- **The lead changed hands twice** in `ea7eb925`'s blackout, to judge by who first adopted each view. Those two views took 7.8 and 4.6 s.
+
+**Wrong guesses.** Weak machines opened 70 connections a second, which we took for their peers' dials. The peers' counters showed no more than elsewhere. They may be the load generator's HTTP connections.
+We also suspected that the 25 to 33 MB a second of a return were bodies sent twice. That was never shown.
