@@ -47,6 +47,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Network
 
+- [A link's first packets](decisions/network/a-links-first-packets.md)
 - [A returned gateway's first requests](decisions/network/a-returned-gateways-first-requests.md)
 - [Addresses that change](decisions/network/changing-addresses.md)
 - [Hot chunks stay in the caller's memory](decisions/network/chunks-in-the-caller.md)
@@ -78,6 +79,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Rules that earned nothing](decisions/network/rules-that-earned-nothing.md)
 - [A slow host sheds sooner, and more](decisions/network/shedding-sooner.md)
 - [Shortages that pass](decisions/network/shortages-that-pass.md)
+- [Silent sites](decisions/network/silent-sites.md)
 - [Starting again after a silence](decisions/network/starting-again.md)
 - [Hosts that are short of CPU](decisions/network/starved-hosts.md)
 - [What a returning site waits for](decisions/network/what-a-return-waits-for.md)
@@ -98,6 +100,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Vanished segments read as absent](decisions/placement/segments-have-markers.md)
 - [Sites and hosts come before shares](decisions/placement/sites-before-shares.md)
 - [What a restarted holder must do before it is believed](decisions/placement/slot-protocol.md)
+- [What readiness waits for](decisions/placement/what-readiness-waits-for.md)
 
 ### Roles
 
@@ -168,6 +171,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Fabrics on machines that are far too slow](decisions/views/slow-fabrics.md)
 - [Taking a fabric over](decisions/views/taking-over.md)
 - [Agreeing on views with every peer as a voter](decisions/views/view-agreement.md)
+- [Views after a blackout and a heal](decisions/views/views-after-a-blackout.md)
 
 ## Measurements
 
@@ -201,9 +205,11 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Spinning disks under the main job](measurements/spinning-disks-under-the-main-job.md)
 - [Why the tail rose in the storm](measurements/storm-tail.md)
 - [The goals for moving data](measurements/the-goals-for-moving-data.md)
+- [The live blackout](measurements/the-live-blackout.md)
 - [The twentieth, by cause](measurements/the-twentieth-by-cause.md)
 - [Wake-ups, packets and memory, counted](measurements/wake-ups-packets-and-memory.md)
 - [What is left of a request](measurements/what-is-left-of-a-request.md)
+- [What stands in the way in calm](measurements/what-stands-in-the-way-in-calm.md)
 - [What the fixes since `020da4d` cost the main job](measurements/what-the-fixes-cost.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [Years of churn, with the real planner](measurements/years-of-churn.md)
@@ -230,6 +236,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Folders and orders were tried](reviews/folders-and-orders-were-tried.md)
 - [The changes to the gateway and the catalog were tried](reviews/gateway-changes-were-tried.md)
 - [What was late in the check of cefdae6a](reviews/late-in-the-check-of-cefdae6a.md)
+- [Returning volumes and remembered take-overs (2179e8f0, 03b6047c)](reviews/late-volumes-and-take-overs-were-tried.md)
 - [Mutating the rules of views](reviews/mutating-the-rules-of-views.md)
 - [Odd origins were tried](reviews/odd-origins-were-tried.md)
 - [The main job on `f2522a34`](reviews/ordinary-internet-on-f2522a34.md)
@@ -255,6 +262,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [Rollouts and rotations were tried](reviews/rollouts-and-rotations-were-tried.md)
 - [Rules that no test guarded](reviews/rules-that-no-test-guarded.md)
 - [Bugs that the simulator found](reviews/simulator-bugs.md)
+- [Fixes of stamps, mirrors, tokens and roles were tried](reviews/stamps-mirrors-and-tokens-were-tried.md)
 - [Stored types, origins, reads and versions were checked](reviews/stored-types-and-reads-were-checked.md)
 - [The scenarios of strain on fresh seeds](reviews/strain-on-fresh-seeds.md)
 - [16,000 fresh seeds on `fdccb5da`](reviews/sweep-of-fdccb5da.md)
@@ -488,6 +496,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A dataset's used bytes were too low after a race](bugs/datasets/used-bytes-were-too-low.md)
 - [wget copied nothing from a link to a folder](bugs/datasets/wget-copied-nothing-from-a-link.md)
 - [wget copied part of a version, and links gave other files](bugs/datasets/wget-copied-part-of-a-version.md)
+- [Wrong guesses of further pages](bugs/datasets/wrong-guesses-of-further-pages.md)
 
 ### Deletion
 
@@ -562,6 +571,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 - [A busy peer's lag never wore off](bugs/network/a-busy-peers-lag-never-wore-off.md)
 - [A confirmation of the view never gained priority](bugs/network/a-confirmation-never-gained-priority.md)
+- [A healed cut kept small packets](bugs/network/a-healed-cut-kept-small-packets.md)
 - [A healed cut swamped its hosts](bugs/network/a-healed-cut-swamped-its-hosts.md)
 - [A home's late start renewed a read's 10 s](bugs/network/a-homes-late-start-renewed-a-read.md)
 - [A pause passed for a shortage](bugs/network/a-pause-passed-for-a-shortage.md)
@@ -576,6 +586,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A client gave up while its first view arrived](bugs/network/first-view-on-a-slow-line.md)
 - [Handshakes silenced a returning site](bugs/network/handshakes-silenced-a-returning-site.md)
 - [Homes passed on stale decisions](bugs/network/homes-passed-on-stale-decisions.md)
+- [Hopeless calls took every retry](bugs/network/hopeless-calls-took-every-retry.md)
 - [Idle peers of a full machine seemed prompt](bugs/network/idle-peers-of-a-full-machine-seemed-prompt.md)
 - [A peer flapped where large packets vanish](bugs/network/large-packets-vanished.md)
 - [A link stayed on throttled UDP](bugs/network/link-stayed-on-throttled-udp.md)
@@ -613,6 +624,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 
 ### Orders
 
+- [A frozen pair acted late](bugs/orders/a-frozen-pair-acted-late.md)
 - [What a late volume had vanished under `healthy`](bugs/orders/a-given-up-volume-came-back.md)
 - [A late body made a change young](bugs/orders/a-late-body-made-a-change-young.md)
 - [A sender's last word can always be late](bugs/orders/a-senders-last-word.md)
@@ -656,6 +668,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A peer never settled](bugs/repair/a-peer-never-settled.md)
 - [A record waited for bodies](bugs/repair/a-record-waited-for-bodies.md)
 - [A recount left a list of cells that were gone](bugs/repair/a-recount-left-a-list-of-cells-that-were-gone.md)
+- [A refill crawled beside a busy processor](bugs/repair/a-refill-crawled-beside-a-busy-processor.md)
 - [A remade index left nobody sure](bugs/repair/a-remade-index-left-nobody-sure.md)
 - [A removed peer had the only copy](bugs/repair/a-removed-peer-had-the-only-copy.md)
 - [A returning peer deleted its data, and fetched it again](bugs/repair/a-returning-peer-deleted-its-data.md)

@@ -11,7 +11,7 @@ const HEDGE_COST: u32 = 8;
 /// How likely a request is to be served, from the likeliest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Prospect {
-    /// Its operation has yet to ask that peer in this view.
+    /// Its operation has yet to ask that peer, or a view has made that worth doing again.
     Untried,
     /// It is a repeat, or a trial of a peer that is down, not ready or in a silent site.
     Doubtful {
@@ -58,6 +58,12 @@ impl RetryBudget {
         let has_one = now >= self.allows_from(Prospect::doubtful(1, false));
         self.0.charge(now, REFILL * HEDGE_COST * has_one.into());
         has_one
+    }
+
+    /// A request has been refused by a peer with room. That costs a tenth, or operations which must
+    /// wait would leave nothing for those that could be served.
+    pub fn on_cheap_refusal(&mut self) {
+        self.0.refund(REFILL * 9 / 10);
     }
 
     /// An operation that has `taken` so many has succeeded. If the fabric `has_room`, that earns half

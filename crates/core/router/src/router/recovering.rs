@@ -8,6 +8,7 @@ use super::Router;
 use crate::op::{FRESH, Standing, Task};
 use alloc::vec::Vec;
 use selvedge_flow::throttle::RetryBudget;
+use selvedge_load::window::Served;
 use selvedge_types::{Cx, Duration, PeerId};
 
 /// By this time after a request, even an owner that is still at work has been asked again and has said so.
@@ -52,6 +53,19 @@ impl Router {
                 self.window.on_withdrawn();
                 self.step(cx, id, Task::drive);
             }
+        }
+    }
+
+    /// Operation `id` has been refused. In an outage of a large fabric, all callers' refusals add up.
+    pub(super) fn on_refusal(&mut self, cx: &Cx, id: u64, served: Served) {
+        let is_outage = self.window.is_recovering(cx.now) || self.health.has_lost_a_site(cx.now);
+        if !(is_outage && self.is_large(cx))
+            && let Some(op) = self.ops.get_mut(&id).filter(|op| op.contacts.taken > 0)
+            && let Some(asked) = op.contacts.last_asked(served.by)
+            && self.window.shows_room(cx.now, cx.now - asked, Served { has_worked: true, ..served })
+        {
+            op.contacts.taken -= 1;
+            self.retry_budget.on_cheap_refusal();
         }
     }
 

@@ -4,7 +4,7 @@ use crate::caller::{Caller, Sent};
 use crate::roles::call;
 use selvedge_router::Router;
 use selvedge_types::operation::Operation;
-use selvedge_types::request::{Request, RequestKind, Response};
+use selvedge_types::request::{Refusal, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, PeerId};
 use selvedge_view::Edit;
 use std::collections::{BTreeMap, VecDeque};
@@ -42,6 +42,38 @@ fn a_backlog_goes_newest_first_faster_while_hosts_are_prompt_and_slower_while_th
         }
         assert!(prompt.windows(2).all(|it| 2 * it[1].len() >= 3 * it[0].len() - 1));
         assert!(late[4].len() < 16 && !late[4].is_empty(), "{}", late[4].len());
+    }
+}
+
+#[test]
+fn calls_that_keep_being_refused_keep_no_other_waiting() {
+    for (views_apart, refusals) in [(20, 0), (20, 3), (usize::MAX, 3)] {
+        let mut caller = Caller::warm(3, 3, 1);
+        let reply = Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
+        [1, 2].into_iter().for_each(|peer| caller.mark_down(PeerId(peer)));
+        caller.submit(call());
+        caller.wait(1500);
+        let up = |peer| Edit::Up { peer: PeerId(peer), incarnation: Incarnation(1) };
+        let (mut first, mut left) = (None, refusals);
+        // Forty a second are refused for ever. The oldest is the only one that could be served.
+        (0..200).for_each(|_| caller.submit(call()));
+        caller.edit(vec![up(1), up(2)]);
+        for step in 1..=320 {
+            caller.submit(call());
+            caller.wait(25);
+            if step % views_apart == 0 {
+                caller.edit(Vec::new());
+            }
+            for sent in caller.drain() {
+                let number = sent.request.op.number();
+                let oldest = *first.get_or_insert(number - 200);
+                left -= i32::from(number == oldest);
+                let is_served = number == oldest && left < 0;
+                let refusal = Response::Refused(Refusal::CatchingUp);
+                caller.answer(&sent, if is_served { reply.clone() } else { refusal });
+            }
+        }
+        assert!(matches!(caller.outcome(), Some(Ok(_))), "{views_apart} {refusals}");
     }
 }
 
