@@ -5,6 +5,7 @@
 
 use super::{ClientCredentials, tls};
 use anyhow::{Result, ensure};
+use pem::{EncodeConfig, LineEnding, Pem};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -45,23 +46,9 @@ impl Trust {
         );
         let path = peer.verify_for_usage(methods, &self.roots.roots, chain, now, usage, None, None);
         let issuer = path.ok()?.intermediate_certificates().next()?.der().to_vec();
-        Trust::of(pem(&issuer)).ok()
+        let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
+        Trust::of(pem::encode_config(&Pem::new("CERTIFICATE", issuer), config)).ok()
     }
-}
-
-/// A certificate as text. rustls only reads that form, and [`Trust::of`] has it read this back.
-fn pem(certificate: &[u8]) -> String {
-    const DIGITS: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
-    let mut text = String::from("-----BEGIN CERTIFICATE-----\n");
-    for line in certificate.chunks(48) {
-        for group in line.chunks(3) {
-            let bits = (0..3).fold(0, |bits, at| bits << 8 | *group.get(at).unwrap_or(&0) as usize);
-            let digit = |at: usize| char::from(DIGITS[bits >> (18 - 6 * at) & 63]);
-            text.extend((0..4).map(|at| if at <= group.len() { digit(at) } else { '=' }));
-        }
-        text.push('\n');
-    }
-    text + "-----END CERTIFICATE-----\n"
 }
 
 #[derive(Debug)]
