@@ -63,6 +63,7 @@ No polling does not help by itself, since the polling had held the backlog back.
 - **Ending refusals whenever peers come back** was replaced by the recovery, which covers the callers that needed it.
 - **Two pings a second** left callers that ask few roles with unmeasured sites. Beside a hot crowd the other roles' p99 was 186 ms on two seeds, and 153 and 159 ms with ten. Once a ping was one datagram, ten cost the cold start and the slow hosts nothing.
 - A ping's prompt answer earning the next: the cold start's worst p99 was 1.3 s, not 0.9.
+- **A recovery that lasts while peers keep starting,** up to 45 s, is `580868ae`. On 280 machines it moved the weakest machines' refusals from second 42 to 46. It broke the promise that refusals begin within 15 s more, so it was taken back. The runs of `458b6cf9` have it.
 - Counting every new client as recovering left the slow hosts 129 failures, not 448. But a new client's flood would then be refused 15 s late, so it was not kept.
 - Charging two or four times as much while hosts are late, earning nothing from peers that no view lists, and keeping gateways shut for 10 s all changed little. Returning nothing for a late success failed 101,000, not 89,000.
 
@@ -71,7 +72,6 @@ No polling does not help by itself, since the polling had held the backlog back.
 - A backlog is served late, in up to 10 s, and its oldest fail in place of new requests.
 - A caller of a large fabric that has heard nothing for 1.5 s, while a site is silent, refuses a flood 15 s later.
 - In a recovery, a read whose holder has died waits 0.75 s longer.
-- On 280 machines, refusals began just as the 15 s ended, while the last peers were being listed. So their views now prolong it, to 45 s at most.
 - With few pings, a caller learns more slowly that a silent peer is back, and reads from a farther holder meanwhile.
 
 ## One deadline

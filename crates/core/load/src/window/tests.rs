@@ -150,17 +150,6 @@ fn refusals_pause_for_15_s_while_peers_are_starting() {
 }
 
 #[test]
-fn peers_that_keep_starting_prolong_a_cold_start_to_45_s_at_most() {
-    let (mut window, at) = (Window::default(), |seconds: u64| Time(seconds * 1_000_000_000));
-    window.start_cold(at(1));
-    let lasts = |&second: &u64| {
-        window.stay_cold(at(second));
-        window.is_recovering(at(second))
-    };
-    assert_eq!((1..100).take_while(lasts).last(), Some(44));
-}
-
-#[test]
 fn one_slow_peer_does_not_keep_the_window_closed_after_an_overload() {
     let mut plant = Plant { delay_ms: 20, ..Plant::default() };
     plant.run(2, [500; 2]);
