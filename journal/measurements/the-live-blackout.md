@@ -43,3 +43,21 @@ Single runs on four cores of a shared machine. Failures include the stranded. A 
 
 The slow start alone failed more at half load, all of them chunk reads, while cores stood idle. Those kept pace with the roles, which had no owners yet. A waiting client fell from 16% of a core to 4%.
 The last row shared its cores with a compiler at low priority.
+
+`458b6cf9`, run in the same way, failed 8,229 and 22,085, and no second after the last start. At the higher rate half were ready only at 41.5, which was not traced.
+
+## Beside the last release
+
+Both builds came from `cargo install`, and took turns on a virtual machine of 32 EPYC cores that ran nothing else. The two rates ran at the same moment, on four cores each. Each cell has seeds 1 to 3. No promise broke.
+
+| | 1,300 a second: `582652bd` | `5b5b540d` | 2,600: `582652bd` | `5b5b540d` |
+|---|---|---|---|---|
+| The last failing second | 30, 29, 28 | None | 30, 32, 29 | None, 22, none |
+| The last with a p99 over 1 s | 33, 32, 30 | 29, 30, 29 | 33, 35, 32 | 29, 31, 29 |
+| Failed, the stranded apart | 787, 1,084, 751 | 0, 0, 0 | 2,943, 4,919, 3,119 | 0, 208, 0 |
+| **All that failed** | 5,819, 6,068, 5,662 | **6,631, 6,825, 6,315** | 16,121, 17,170, 16,219 | 15,016, 16,104, 15,078 |
+| Longest without an owner, s | 10.3, 10.5, 9.5 | 5.6, 6.2, 6.4 | 10.4, 12.6, 10.4 | 6.1, 6.1, 6.3 |
+| Clients' CPU seconds | 34, 30, 30 | 17, 18, 17 | 48, 45, 42 | 26, 28, 25 |
+
+**The failures have mostly been moved, not removed.** New requests go first, so more of those that were made in the outage run out of time. In all, 12 to 14% more fail at the lower rate, and 6 to 7% fewer at the higher.
+On the shared machine the rise was in chunk reads: 5,129 of the stranded failed, and 3,092 before. These cores were quicker than those, and no rate was tried that keeps them nearly full in calm.

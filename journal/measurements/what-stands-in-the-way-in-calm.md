@@ -2,7 +2,7 @@
 
 A request passes 10.4 packets' ends where 6 to 7 would do, and the detector has 1.2 of them. This was a search for cheap ones. **None was taken,** and the first version's lead of 1.16 times on `lanternway-small.toml` was not measured again.
 
-## No rise since the last release
+## No rise without the guide
 
 Release builds without the guide ran at the same moment on the same four cores, with 48 peers and 37.5 requests a second for each.
 
@@ -10,6 +10,22 @@ Release builds without the guide ran at the same moment on the same four cores, 
 |---|---|---|---|
 | `582652bd` | 1,686; 1,824 | 2.54; 2.50 | 4.34; 4.32 |
 | `09df9cfb` | 1,699; 1,799 | 2.49; 2.54 | 4.29; 4.35 |
+
+## The installed builds
+
+**From `cargo install`, a request costs 7 to 13% more than in the last release.** This is `lanternway-twentieth.toml` on a virtual machine of 32 EPYC cores. Both builds ran at the same moment, on 16 cores each, and changed places for seed 2. No request failed.
+
+| Seeds 1 to 3 | `582652bd` | `5b5b540d` |
+|---|---|---|
+| Requests a CPU second | 1,483, 1,584, 1,816 | 1,345, 1,479, 1,604 |
+| Packets a request | 16.4, 16.1, 15.9 | 16.4, 16.0, 16.0 |
+| Frames | 3.07, 3.04, 3.06 | 3.02, 3.00, 2.99 |
+| Storm p99, ms | 138, 141, 136 | 139, 140, 143 |
+| The worst second's | 619, 618, 600 | 631, 562, 593 |
+
+The traffic is the same, so the likely cause is [the guide](../decisions/tools/guided-build.md#a-stale-profile), which was last trained at `fa8828e9` and is worth about 17%. That is not shown: no build with new counts was timed, and the recovery's changes came after the comparison above.
+
+**Taking turns could not show it.** That way, `582652bd` served 1,325, 1,499 and 1,960, and `db1febc1` 1,785, 1,665 and 1,445. The order of the six is that of the time for which the host kept the machine waiting.
 
 ## The detector's packets
 
