@@ -59,7 +59,7 @@ Silence and the wait for queues decide the failures. The rush, the bound and the
 
 - After a heal, the first frames wait for a scout: an eighth of a second with UDP, and about a second without.
 - A peer that runs among dead ones, in a site that nobody hears, waits for a scout that picks it.
-- A partial cut that begins in a rush, or among many searches in vain, is bridged some seconds later.
+- A partial cut that begins in a rush, or among many searches in vain, is bridged some seconds later, and requests may fail meanwhile. An independent test put a third of 48 live peers behind NAT: 9 of 13,900 requests failed, where none had before, and 22 to 148 among 132 peers, against 2 to 7. It is not traced, and the bound on searches is the likely cause.
 - Four more lengths of time, all multiples of `RECENT`, which the count of time constants does not see.
 
 ## What stands in the way
