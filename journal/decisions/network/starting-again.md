@@ -8,7 +8,7 @@ Figures here are single simulated runs on seed 1, unless they say otherwise. *Th
 
 A caller sends only as answers come, the newest first.
 
-- **One budget, earned by answers.** Repeats, requests to silent sites and all requests of an operation over a second old draw on it. It held 256 and gained 200 a second, for each of a host's five callers, where the whole host makes 150 requests. Now it holds 64 and gains 20. A prompt success earns half a request, and a late one loses half of what it took.
+- **One budget, earned by answers.** Repeats, requests to silent sites and all requests of an operation over a second old draw on it. It held 256 and gained 200 a second, for each of a host's five callers, where the whole host makes 150 requests. Now it holds 64 and gains 20, [if the fabric has over 128 peers](../../bugs/network/hopeless-calls-took-every-retry.md). A prompt success earns half a request, and a late one loses half of what it took.
 - **Nothing polls.** An operation that may not ask waits in one ordered set, for the budget or for a word from its peer. Only the newest of a peer's waiters has a timer for the next trial.
 - **A cold window after silence.** What it has no room for within a second joins the backlog, so the lobby never looks like an overload.
 - **Pings have a budget** of ten a second in a large fabric.
@@ -80,4 +80,4 @@ A chunk got its time in any moving queue back, so in a recovery reads took 14 s,
 
 A wait for a full line is still free, and so is a write's minute of silence on one. A download keeps 128 parts in flight, and on a line of 1 Mbit/s the last of them waits for minutes. A deadline that only its own progress renews would fail it, which the promise that such a program is only slowed down forbids. Ending that needs files to size their windows by the line first.
 
-**Tests.** `crates/core/router/tests/routing/recovery.rs`, `retries_make_no_role_hot` and `refusals_pause_for_15_s_while_peers_are_starting`. The first replaces the test of the backlog's turns. `a_backlog_is_repeated_sparingly…` now allows 112 repeats in 4 s, where it allowed 1,056.
+**Tests.** `crates/core/router/tests/routing/recovery.rs`, `retries_make_no_role_hot` and `refusals_pause_for_15_s_while_peers_are_starting`. The first replaces the test of the backlog's turns.

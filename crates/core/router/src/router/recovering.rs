@@ -16,7 +16,7 @@ const SILENCE: Duration = Duration::from_millis(1500);
 
 impl Router {
     /// In a small fabric, nothing that callers send could swamp the peers that start.
-    fn is_large(&self, cx: &Cx) -> bool {
+    pub(super) fn is_large(&self, cx: &Cx) -> bool {
         self.view.as_ref().is_some_and(|it| it.roster_len() > cx.probe.scale.patient)
     }
 
@@ -56,10 +56,10 @@ impl Router {
         }
     }
 
-    /// Operation `id` has been refused. In an outage of a large fabric, all callers' refusals add up.
+    /// Operation `id` has been refused. In an outage, all callers' refusals add up.
     pub(super) fn on_refusal(&mut self, cx: &Cx, id: u64, served: Served) {
         let is_outage = self.window.is_recovering(cx.now) || self.health.has_lost_a_site(cx.now);
-        if !(is_outage && self.is_large(cx))
+        if !is_outage
             && let Some(op) = self.ops.get_mut(&id).filter(|op| op.contacts.taken > 0)
             && let Some(asked) = op.contacts.last_asked(served.by)
             && self.window.shows_room(cx.now, cx.now - asked, Served { has_worked: true, ..served })

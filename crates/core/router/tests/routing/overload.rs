@@ -142,7 +142,7 @@ fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
     (0..3000).for_each(|number| caller.submit(put(number)));
     assert_eq!(caller.drain().len(), 9000);
     caller.wait(4000);
-    assert!((32..32 + 4000 / 50).contains(&caller.drain().len()));
+    assert!((256..256 + 4000 / 5).contains(&caller.drain().len()));
 
     let mut done = 0;
     for _ in 0..400 {

@@ -5,22 +5,28 @@ use crate::roles::call;
 use selvedge_router::Router;
 use selvedge_types::operation::Operation;
 use selvedge_types::request::{Refusal, Request, RequestKind, Response};
-use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, PeerId};
+use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, SlotId};
 use selvedge_view::Edit;
 use std::collections::{BTreeMap, VecDeque};
+
+/// A caller whose one slot has no quorum, and the edits that end that.
+fn in_an_outage(peers: u32) -> (Caller, Vec<Edit>) {
+    let mut caller = Caller::warm(peers, 3, 1);
+    let down = caller.view.slot(SlotId(0)).holders[1..].to_vec();
+    down.iter().for_each(|&peer| caller.mark_down(peer));
+    (caller, down.into_iter().map(|peer| Edit::Up { peer, incarnation: Incarnation(1) }).collect())
+}
 
 /// The calls that are sent in each of the first round trips after an outage of so many seconds, in
 /// which their caller made 200 a second. The hosts say that they are `delay_ms` late.
 fn sent_after_an_outage(seconds: usize, delay_ms: u16) -> Vec<Vec<Sent>> {
-    let mut caller = Caller::warm(3, 3, 1);
-    [1, 2].into_iter().for_each(|peer| caller.mark_down(PeerId(peer)));
+    let (mut caller, up) = in_an_outage(150);
     for _ in 0..200 * seconds {
         caller.submit(call());
         caller.wait(5);
     }
     caller.wait(1001);
-    let up = |peer| Edit::Up { peer: PeerId(peer), incarnation: Incarnation(1) };
-    caller.edit(vec![up(1), up(2)]);
+    caller.edit(up);
     caller.delay_ms = delay_ms;
     let reply = Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
     let round = |_| {
@@ -47,17 +53,15 @@ fn a_backlog_goes_newest_first_faster_while_hosts_are_prompt_and_slower_while_th
 
 #[test]
 fn calls_that_keep_being_refused_keep_no_other_waiting() {
-    for (views_apart, refusals) in [(20, 0), (20, 3), (usize::MAX, 3)] {
-        let mut caller = Caller::warm(3, 3, 1);
+    for (peers, views_apart, refusals) in [(150, 20, 0), (150, usize::MAX, 2), (3, 20, 2)] {
+        let (mut caller, up) = in_an_outage(peers);
         let reply = Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
-        [1, 2].into_iter().for_each(|peer| caller.mark_down(PeerId(peer)));
         caller.submit(call());
         caller.wait(1500);
-        let up = |peer| Edit::Up { peer: PeerId(peer), incarnation: Incarnation(1) };
         let (mut first, mut left) = (None, refusals);
         // Forty a second are refused for ever. The oldest is the only one that could be served.
         (0..200).for_each(|_| caller.submit(call()));
-        caller.edit(vec![up(1), up(2)]);
+        caller.edit(up);
         for step in 1..=320 {
             caller.submit(call());
             caller.wait(25);
@@ -73,7 +77,7 @@ fn calls_that_keep_being_refused_keep_no_other_waiting() {
                 caller.answer(&sent, if is_served { reply.clone() } else { refusal });
             }
         }
-        assert!(matches!(caller.outcome(), Some(Ok(_))), "{views_apart} {refusals}");
+        assert!(matches!(caller.outcome(), Some(Ok(_))), "{peers} {views_apart} {refusals}");
     }
 }
 
