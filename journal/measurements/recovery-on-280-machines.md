@@ -73,3 +73,22 @@ Each cell is one run, and these are all the runs. No run lost a write, gave a wr
 
 **Wrong guesses.** Weak machines opened 70 connections a second, which we took for their peers' dials. The peers' counters showed no more than elsewhere. They may be the load generator's HTTP connections.
 We also suspected that the 25 to 33 MB a second of a return were bodies sent twice. That was never shown.
+
+## What stands in the way of `458b6cf9`
+
+Only the surge meets its goal. Later mends of the core are not in this build.
+
+**The blackout.** Views listed 677 peers at second 25.9, 337 more at 29.4, and nearly all by 31.6. Roles got owners from 31 to 35. Until then 140 to 245 machines were full, and served 16,000 to 39,000 requests a second. Afterwards only the weakest machines fail.
+
+| Second in which they were due | 30 | 34 | 38 | 42 | 46 | 50 | 54 |
+|---|---|---|---|---|---|---|---|
+| Failed, where 420 are 1% | 12,359 | 4,585 | 2,027 | 795 | 846 | 697 | 324 |
+| Clients that had 80% of them | 110 | 42 | 19 | 7 | 8 | 6 | 3 |
+
+Such a machine stays full for 25 s. Its peers take twice their calm frames, and its client gets one share of the core among five or six programs, with which it serves half of its requests or less. From second 46 those clients refuse early again, which is the last eight failing seconds.
+
+**The heal.** About 2,200 requests fail after it, of which one machine has 60%. That one is full even in calm. Nine peers in ten adopt each view within 0.7 s, but its peers take 5 s, and those of three other full machines 3 s.
+Even without them one view would take about 5 s, since the returns come in over 3 s, and a view takes a second.
+
+**The main job.** Its failures are early refusals by one or two clients. In `ea7eb925`'s run one machine had all but five. It was full at 1,200 packets a second, where 13 minutes earlier it had been 58% idle at 2,300.
+The storm's p99 is that of roles, which is 270 to 400 ms even in calm, since a gathered call passes several hosts and a few of them are always full or robbed. The worst second has the same cause as [at full size](where-the-time-goes.md#the-sixth-table).

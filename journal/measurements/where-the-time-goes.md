@@ -271,3 +271,42 @@ After the heal the fabric now recovers, but the simulator had promised 4 s. Mach
 | Idle | | | 50 | 52 | 53 |
 
 **The same goal is missed, twice.** The return now slows one second badly, not two, but that second is no better. In it, reads have a p99 of 1.1 to 1.3 s, and chunk writes have the worst. The load's cold first second has about 1 s. Neither packets of 1,500 bytes nor a lower rate was run.
+
+## The sixth table
+
+[Recovery was reworked](recovery-on-280-machines.md), and the question was whether the full size's worst second is now under 1.5 s. This is the only run of `458b6cf9`, built as `cargo install` does, on 499 fresh machines of two cores and a judge. Later mends of the core are not in it.
+These hosts stole less than the last, and the rig's census is now cheaper, so the gain is not all that of the changes.
+
+| 4,000 peers, 150,000 requests a second, 60 s | The limit | The goal | The fifth table, seed 1 | Now |
+|---|---|---|---|---|
+| Until the last answer, s | 60.1 | | 60.2 | 60.2 |
+| Of each machine's 60 s, busy or stolen | 21 | | 29 | 28 |
+| Failed, of 8.86 million, the stranded apart | 0 | Under 89 | 0 | 0 |
+| Lost writes; wrong answers; broken promises | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Chunk read: median; p99, ms | 2; 120 | | 5; 170 | 5; 132 |
+| Chunk write | 50; 120 | | 68; 220 | 70; 179 |
+| Role read | 70; 120 | | 91; 254 | 87; 201 |
+| Role write | 80; 125 | | 94; 268 | 93; 216 |
+| Storm p99, ms; its p99.9, s | 125 | 250 | 225; 0.9 | 210; 1.2 |
+| The worst second's p99, s | 0.6 | 1.5 | 1.58 | **1.78** |
+| Longest without an owner; one view, s | 0.6; 0.3 | 2; 5 | 1.10; 1.04 | 1.29; 1.51 |
+| Running peers marked down | 0 | 0 | 0 | 0 |
+| **Phases: seconds until half of the machines; 90%; the last** | | | | |
+| Founding | 0.5 | | 10.5; 10.8; 12.6 | 10.8; 11.2; 12.0 |
+| Preload | 1.1 | | 6.7; 8.0; 13.2 | 4.4; 5.4; 8.4 |
+| The load's last answer | 60.1 | | 60.1; 60.1; 60.2 | 60.1; 60.1; 60.2 |
+| The first view after the loss | 0.4 | | 0.5; 0.5; 0.6 | 0.4; 0.5; 0.7 |
+| Return, until a machine's peers are all ready | 1 | | 18.0; 19.4; 22.2 | 10.8; 11.9; 14.2 |
+| Read-back, from second 75 | 0.3 | | 1.1; 1.3; 2.7 | 1.1; 1.3; 2.8 |
+| **The load up to the 90%, in percent of a machine** | | | | |
+| Computing | | | 9 | 12 |
+| Sending | | | 30 | 30 |
+| Disk | | | 3 | 2 |
+| Waiting for the core, which the host had taken | | | 6 | 3 |
+| Idle | | | 52 | 54 |
+
+**The same goal is missed.** The worst second is still that in which the site returns, and chunk writes have it. The other kinds have 1.1 to 1.3 s. The cold first second has 0.7 s, and calm seconds under 0.2.
+
+**Why the last were last.** All 2,011 requests of that second that took over a second were the returning site's own. That is about what its clients send through HTTP, which is 1.5% of the load, and so decides the p99.
+They stop counting as stranded when the site's first peer starts, at 27.0 s. But each goes only to its own machine's gateways, which start until 28.2, and which views list from 27.7 to 29.0. Meanwhile those machines dial 450 times a second, and are still not full.
+So a gateway's wait for a view, and the load generator's rest of a second after a failure, probably stand in the way, and not the processor. Neither was tried alone.
