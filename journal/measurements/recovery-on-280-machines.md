@@ -10,7 +10,8 @@ On 280 machines of one core, `582652bd` lost nothing, but failed requests for 24
 
 ## Method
 
-`bench/many_hosts`, with default settings, builds of the `cargo install` profile, and a fifth of the requests through HTTP. Sixty sites lay in eight regions, 10 to 120 ms apart. Packets had up to 60,000 bytes, and none was dropped on purpose.
+`bench/many_hosts`, with default settings and a fifth of the requests through HTTP. Sixty sites lay in eight regions, 10 to 120 ms apart. Packets had up to 60,000 bytes, and none was dropped on purpose.
+By mistake the builds were plain release builds, without the link-time optimisation and profile guide of `cargo install`, under which a request costs about a quarter less. So they don't compare with the 24 s of `582652bd`.
 A machine with no peers judged. **Machines differ from set to set, and from minute to minute,** so one build's gain over another is partly luck. A second *fails* if over 1% of some kind of request, due in it, fails or takes 10 s.
 Runs that were traced also read each machine's counters every second, 20 peers' `/metrics`, and a few profiles.
 
@@ -19,7 +20,7 @@ Calm takes 1,800 to 2,100 packets a second, in and out, and a machine is full at
 
 ## What stood in the way of `09df9cfb`
 
-It recovers as `582652bd` does. The rig's census then took a tenth of every fifth second, and a hundredth in all later runs.
+Its rules of recovery are those of `582652bd`. The rig's census then took a tenth of every fifth second, and a hundredth in all later runs.
 
 **The blackout.** Power went at second 15, and the peers started from 23.0 to 28.2.
 

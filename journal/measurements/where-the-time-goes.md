@@ -274,7 +274,8 @@ After the heal the fabric now recovers, but the simulator had promised 4 s. Mach
 
 ## The sixth table
 
-[Recovery was reworked](recovery-on-280-machines.md), and the question was whether the full size's worst second is now under 1.5 s. This is the only run of `458b6cf9`, built as `cargo install` does, on 499 fresh machines of two cores and a judge. Later mends of the core are not in it.
+[Recovery was reworked](recovery-on-280-machines.md), and the question was whether the full size's worst second is now under 1.5 s. This is the only run of `458b6cf9`, on 499 fresh machines of two cores and a judge. Later mends of the core are not in it.
+By mistake it is a release build without link-time optimisation or the profile guide, where the fifth table's was from `cargo install`. That may be why it computes more.
 These hosts stole less than the last, and the rig's census is now cheaper, so the gain is not all that of the changes.
 
 | 4,000 peers, 150,000 requests a second, 60 s | The limit | The goal | The fifth table, seed 1 | Now |
