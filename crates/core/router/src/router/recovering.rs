@@ -20,18 +20,23 @@ impl Router {
         self.view.as_ref().is_some_and(|it| it.roster_len() > cx.probe.scale.patient)
     }
 
+    /// A thin line has no room for a backlog, so its excess is refused at once even then.
+    fn may_recover(&self, cx: &Cx) -> bool {
+        self.is_large(cx) && !self.is_behind_thin_line()
+    }
+
     /// The caller's own site is coming back. A process that starts with it has heard nothing yet.
     pub(super) fn on_home_starting(&mut self, cx: &mut Cx) {
         if cx.now <= self.opens_at || self.counters.requests == 0 {
             self.start_again(cx);
-        } else if self.is_large(cx) && !self.window.is_recovering(cx.now) {
+        } else if self.may_recover(cx) && !self.window.is_recovering(cx.now) {
             self.window.recover(cx.now);
         }
     }
 
     /// Sends little until answers come.
     pub(super) fn start_again(&mut self, cx: &mut Cx) {
-        if self.is_large(cx) {
+        if self.may_recover(cx) {
             cx.mark("router-starts-again");
             self.window.start_cold(cx.now);
         }
@@ -51,7 +56,7 @@ impl Router {
             if let Some(op) = self.ops.get_mut(&id) {
                 op.standing = Standing::Moving;
                 self.window.on_withdrawn();
-                self.step(cx, id, Task::drive);
+                self.set_out(cx, id);
             }
         }
     }
