@@ -578,6 +578,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [A read of very late holders never gained priority](bugs/network/a-read-never-gained-priority.md)
 - [A read that had lost its source ran out of time in a moving queue](bugs/network/a-read-that-lost-its-source-ran-out-of-time.md)
 - [A read waited for a hedge that was over](bugs/network/a-read-waited-for-a-hedge-that-was-over.md)
+- [A recovery queued a flood](bugs/network/a-recovery-queued-a-flood.md)
 - [A returned site got small packets](bugs/network/a-returned-site-got-small-packets.md)
 - [A robbed host refused its own requests](bugs/network/a-robbed-host-refused-its-own-requests.md)
 - [A slow card seemed to hold megabytes](bugs/network/a-slow-card-seemed-to-hold-megabytes.md)

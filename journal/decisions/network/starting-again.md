@@ -64,6 +64,8 @@ No polling does not help by itself, since the polling had held the backlog back.
 - **Two pings a second** left callers that ask few roles with unmeasured sites. Beside a hot crowd the other roles' p99 was 186 ms on two seeds, and 153 and 159 ms with ten. Once a ping was one datagram, ten cost the cold start and the slow hosts nothing.
 - A ping's prompt answer earning the next: the cold start's worst p99 was 1.3 s, not 0.9.
 - **A recovery that lasts while peers keep starting,** up to 45 s, is `580868ae`. On 280 machines it moved the weakest machines' refusals from second 42 to 46. It broke the promise that refusals begin within 15 s more, so it was taken back. The runs of `458b6cf9` have it.
+- **The move to the backlog in a single site's return** made that slower. In `site-returns.toml`, seeds 1 to 3 had a storm p99 of 1,653, 1,244 and 1,649 ms and five failures, against 1,422, 801 and 1,194 ms and none before. Its test showed it, after passing by chance for an hour. Without the move they have 1,346, 703 and 1,313 ms, so only a silence brings it about.
+- **A recovery refused no chunk,** which let [a flood on a full line](../../bugs/network/a-recovery-queued-a-flood.md) queue without end.
 - Counting every new client as recovering left the slow hosts 129 failures, not 448. But a new client's flood would then be refused 15 s late, so it was not kept.
 - Charging two or four times as much while hosts are late, earning nothing from peers that no view lists, and keeping gateways shut for 10 s all changed little. Returning nothing for a late success failed 101,000, not 89,000.
 

@@ -42,15 +42,17 @@ impl Router {
         }
     }
 
-    /// Starts again if no peer answers, and moves what the window has passed over in a recovery to the backlog.
-    /// It is no sign of an overload, and must not make what follows late.
+    /// Starts again if no peer answers, and moves what the window has passed over since to the backlog.
+    /// If only its own site was away, the fabric has room, and the window serves that backlog sooner.
     pub(super) fn recover(&mut self, cx: &mut Cx) {
         // One peer that has paused is no outage, though it may be all that this caller asks.
         if cx.now - self.unanswered_since > SILENCE && self.health.has_lost_a_site(cx.now) {
             self.unanswered_since = cx.now;
             self.start_again(cx);
+            self.had_outage = true;
         }
-        while self.window.is_recovering(cx.now)
+        self.had_outage &= self.window.is_recovering(cx.now);
+        while self.had_outage
             && let Some(id) = self.lobby.pop_offered_before(cx.now.before(FRESH))
         {
             if let Some(op) = self.ops.get_mut(&id) {

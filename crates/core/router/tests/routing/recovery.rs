@@ -3,7 +3,7 @@
 use crate::caller::{Caller, Sent};
 use crate::roles::call;
 use selvedge_router::Router;
-use selvedge_types::operation::Operation;
+use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Refusal, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, Incarnation, OpId, SlotId};
 use selvedge_view::Edit;
@@ -188,6 +188,24 @@ fn a_read_is_not_hedged_for_half_a_seconds_delay_after_a_blackout() {
     reader.run(4, Some(4));
     let [sent, served, _] = reader.run(3, Some(50));
     assert!(served > 0 && sent < served + 128, "{sent} sent, {served} served");
+}
+
+#[test]
+fn a_flood_of_writes_after_a_blackout_is_held_to_what_its_line_carries() {
+    let mut reader = Reader::in_a_blackout();
+    let (caller, mut line, mut refused) = (&mut reader.caller, VecDeque::new(), 0);
+    for step in 0..1400u32 {
+        let bytes = step.to_le_bytes().repeat(3000).into();
+        caller.submit(Operation::Put { bytes, fence: None });
+        caller.wait(10);
+        let is_write = |it: &Sent| matches!(it.request.kind, RequestKind::Put { .. });
+        line.extend(caller.drain().into_iter().filter(is_write));
+        // The line carries a third of the copies.
+        line.pop_front().inspect(|sent| caller.answer(sent, Response::Stored));
+        let is_shed = |it: &Outcome| matches!(it, Err(Failure::Refused { cause, .. }) if cause == Failure::LINE_IS_FULL);
+        refused += std::iter::from_fn(|| caller.outcome()).filter(is_shed).count();
+    }
+    assert!(refused > 300, "{refused} refused, {} unfinished", caller.router.in_flight());
 }
 
 #[test]
