@@ -23,7 +23,9 @@ Release builds without the guide ran at the same moment on the same four cores, 
 | Storm p99, ms | 138, 141, 136 | 139, 140, 143 |
 | The worst second's | 619, 618, 600 | 631, 562, 593 |
 
-The traffic is the same, so the likely cause is [the guide](../decisions/tools/guided-build.md#a-stale-profile), which was last trained at `fa8828e9` and is worth about 17%. That is not shown: no build with new counts was timed, and the recovery's changes came after the comparison above.
+The traffic is the same, so the likely cause is [the guide](../decisions/tools/guided-build.md#a-stale-profile), which had last been trained at `fa8828e9` and is worth about 17%. That is not shown: no build with new counts was timed, and the recovery's changes came after the comparison above.
+
+`83314453` has new counts, which were trained on a busy machine. One attempt to time it beside `582652bd` gave no figure: the two builds, compiling at once on 32 cores, were stopped at a limit of 590 s.
 
 **Taking turns could not show it.** That way, `582652bd` served 1,325, 1,499 and 1,960, and `db1febc1` 1,785, 1,665 and 1,445. The order of the six is that of the time for which the host kept the machine waiting.
 
