@@ -249,6 +249,7 @@ Each file tells of one decision, measurement or bug, as things stood when it was
 - [The promises, checked on `1bcf6e86`](reviews/promises-checked-on-1bcf6e86.md)
 - [The promises, checked on `3b65d80d`](reviews/promises-checked-on-3b65d80d.md)
 - [The promises, checked on `967bb1cf` and `6bb6d23d`](reviews/promises-checked-on-6bb6d23d.md)
+- [The promises, checked on `7a1ddcdb`](reviews/promises-checked-on-7a1ddcdb.md)
 - [The promises, checked on `1161d4ce` and `86b33daf`](reviews/promises-checked-on-86b33daf.md)
 - [The promises, checked on `9e969d87`](reviews/promises-checked-on-9e969d87.md)
 - [The promises, checked on `d23e178c`](reviews/promises-checked-on-d23e178c.md)
