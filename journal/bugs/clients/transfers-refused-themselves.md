@@ -17,3 +17,10 @@
 ## Still open
 
 The first test failed on 4 seeds of 121, and on 1 of 80 after callers got their slow start. That one was seed 80, where one of the 600 reads ended with "no answer from peer-0". No gateway takes part, so the confirmations that slowed commits are not the cause. It has not been traced further.
+
+Two causes have been traced since. A host's delay includes its queue to the caller, so one caller's full line made idle hosts seem busy.
+
+- On seed 3 a read was then refused as "overloaded", which no transfer waits for. The line is now named whenever chunks still arrive and others wait for room on it.
+- On seed 21 a read's wait counted against its 10 s, by the new rule for busy hosts. That rule now holds only above 128 peers, where one caller's line is a small part of a host's delay. Whether a caller's own full uplink sets it off there was not tried.
+
+Seeds 1 to 39 then passed. Seed 40 is still refused as "overloaded", and is not traced.

@@ -78,7 +78,7 @@ No polling does not help by itself, since the polling had held the backlog back.
 
 ## One deadline
 
-A chunk got its time in any moving queue back, so in a recovery reads took 14 s, and 22 s with some of the trials above. Now a wait for busy hosts counts. The worst p99 of the blackout is 10.5 s, and what passes 10 s is a body that has itself moved.
+A chunk got its time in any moving queue back, so in a recovery reads took 14 s, and 22 s with some of the trials above. Now a wait for busy hosts counts, in a fabric of over 128 peers. The worst p99 of the blackout is 10.5 s, and what passes 10 s is a body that has itself moved.
 
 A wait for a full line is still free, and so is a write's minute of silence on one. A download keeps 128 parts in flight, and on a line of 1 Mbit/s the last of them waits for minutes. A deadline that only its own progress renews would fail it, which the promise that such a program is only slowed down forbids. Ending that needs files to size their windows by the line first.
 
